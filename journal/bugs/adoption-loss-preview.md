@@ -7,4 +7,4 @@
 - **Test:** `RecoveryTest.refusesLossWhosePreviewPrecedesAdoption` failed without the fix.
 - **Rerun:** A new script failed before the fix and passed after it, in one run each.
 - **Cost:** A preview from before an adoption must be repeated.
-- **Limit:** A table that has lost the preview cannot know of it. `--revision` is refused in that case too; see [t17-2](t17-2.md).
+- **See also:** [t17-2](t17-2.md), for a table that has lost the preview.

@@ -7,5 +7,11 @@
 - **Test:** `RecoveryTest.refusesRevisionOfLossPreviewThatRollbackHasErased` failed without the fix.
 - **Rerun:** Its script passed in one run.
 - **Cost:** One entry in `cluster history`. Topic commands from before that halt must be repeated.
-- **Open:** A confirmation without `--revision` names no preview, and passes if the table has none. Requiring a stored preview was not tried.
-  `RecoveryTest.refusesLossWithoutRevisionAfterRollbackHasErasedItsPreview` is expected to fail.
+- **Second fix:** A confirmation without `--revision` named no preview, and passed if the table had none or a newer one. The
+  controllers now require a recorded preview of a lost end, and the command requires `--revision` with `--resume-offset`.
+  `RecoveryTest.refusesLossWithoutRevisionAfterRollbackHasErasedItsPreview` failed without the first, and `ControllerRepairIT` checks
+  the second. The script without `--revision` failed before, and passed afterwards with a second preview in between.
+- **Second cost:** Scripts must preview, and pass the `revision` of the preview's JSON.
+- **Limit:** The command line of an earlier release, and an admin request without `base_revision`, confirm the last recorded preview.
+- **Other commands:** `log trim`, `topic set-retention`, `topic set-chain-length` and `--lost-entries` name their limit, and `topic
+  delete` gives up everything. For the others, see [outdated-confirmation](outdated-confirmation.md).

@@ -297,6 +297,7 @@ final class Leadership {
         .planCall(
             call,
             timeMs,
+            guard.isHalted(),
             request ->
                 guard.isHalted() && !(request instanceof AdminRequest.ReplaceController)
                     ? new HaltOperations(state, guard, nowMs)
@@ -371,15 +372,19 @@ final class Leadership {
    */
   private ClusterSettings skipEpochsOfColdStart(long nowMs) {
     ClusterSettings settings = state.getSettings();
-    long gapMs = clock.getTimeMs(nowMs) - state.getRecordedTimeMs();
+    long timeMs = clock.getTimeMs(nowMs);
+    long gapMs = timeMs - state.getRecordedTimeMs();
     if (gapMs < COLD_START_GAP_MS || state.getRecordedTimeMs() == 0) {
       return settings;
     }
+    // The recorded time stays behind during a halt, whose earlier leaders have skipped epochs too.
+    // The clock of such a leader may have been ahead of this one.
+    gapMs = Math.min(gapMs, Math.abs(timeMs - settings.restore().baseEpochTimeMs()));
     long highestEpoch =
         state.getLogIds().stream()
             .mapToLong(logId -> state.getLog(logId).chain().epoch())
             .reduce(settings.restore().baseEpoch(), Math::max);
-    return settings.withRestore(settings.restore().withBaseEpoch(highestEpoch + gapMs));
+    return settings.withRestore(settings.restore().withBaseEpoch(highestEpoch + gapMs, timeMs));
   }
 
   /** Gives a new cluster its id, and keeps the table's controller addresses current. */

@@ -174,6 +174,61 @@ class AdminConditionTest {
   }
 
   @Test
+  void issuesNoRevisionAgainDuringHalt() {
+    cluster.getNode("n2").killProcess();
+    cluster.runFor(5000);
+    byte[] snapshot = cluster.core.createSnapshot();
+    cluster.sendAdmin(new AdminRequest.TrimLog(ModelCluster.TOPIC, 0, 0, false));
+    AdminCondition lostCondition = createCurrentCondition();
+
+    cluster.restartControllers(snapshot);
+    cluster.runFor(5000);
+    cluster.sendAdmin(new AdminRequest.DeclareNodeLost("n2", false));
+    cluster.waitUntil(5000, () -> cluster.getStatus().halt().isEmpty());
+
+    cluster.assertRefusal(cluster.sendAdmin(LIMIT, lostCondition), "is based on revision");
+  }
+
+  @Test
+  void refusesUsedConfirmationAfterNodeHasReturnedAndFailedAgain() {
+    var request = new AdminRequest.DeclareNodeLost("n2", false);
+    ModelNode node = cluster.getNode("n2");
+    node.killProcess();
+    cluster.runFor(5000);
+    AdminCondition previewCondition = createCurrentCondition();
+    assertThat(cluster.sendAdmin(request, previewCondition))
+        .isInstanceOf(AdminResponse.Result.class);
+    node.startProcess();
+    cluster.waitUntilWhole(20_000);
+    node.killProcess();
+    cluster.runFor(5000);
+
+    cluster.assertRefusal(cluster.sendAdmin(request, previewCondition), "is based on revision");
+  }
+
+  @Test
+  void refusesAdoptionIfNodeWasDeclaredLostSinceItsPreview() {
+    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+    cluster.runFor(5000);
+    assertThat(cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), true)).toString())
+        .contains("[n0, n1, n2]");
+    AdminCondition previewCondition = createCurrentCondition();
+    cluster.getNode("n2").killProcess();
+    cluster.runFor(5000);
+    cluster.sendAdmin(new AdminRequest.DeclareNodeLost("n2", false));
+
+    var adoption = new AdminRequest.AdoptNodeState(List.of(), false);
+    cluster.assertRefusal(cluster.sendAdmin(adoption, previewCondition), "DeclareNodeLost");
+    assertThat(cluster.sendAdmin(adoption, createCurrentCondition()))
+        .isInstanceOf(AdminResponse.Result.class);
+  }
+
+  private AdminCondition createCurrentCondition() {
+    var current = (AdminResponse.Revision) cluster.sendAdmin(new AdminRequest.GetRevision());
+    return new AdminCondition(0, current.revision(), 0);
+  }
+
+  @Test
   void keepsRevisionsAscendingWhenAdoptionOutdatesSeveralPreviews() {
     var wiped = ModelCluster.startCluster(3, 2, 0);
     wiped.nodes.forEach(ModelNode::killProcess);

@@ -126,7 +126,7 @@ class DataDirectoryTest {
 
     cluster.sendAdmin(new AdminRequest.DeleteReplica(ModelCluster.TOPIC, 0, diverged.id, false));
     cluster.runFor(2000);
-    cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, false));
+    cluster.acceptDataLoss(0);
 
     cluster.waitUntilChain(5000, diverged);
   }

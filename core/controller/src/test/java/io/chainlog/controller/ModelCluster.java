@@ -187,6 +187,13 @@ final class ModelCluster implements ControllerEnvironment {
     return responses.getFirst();
   }
 
+  /** Previews and confirms the loss of the end of log 0. */
+  void acceptDataLoss(long minResumeOffset) {
+    sendAdmin(new AdminRequest.AcceptDataLoss(TOPIC, 0, 0, 0, true));
+    assertThat(sendAdmin(new AdminRequest.AcceptDataLoss(TOPIC, 0, minResumeOffset, 0, false)))
+        .isInstanceOf(AdminResponse.Result.class);
+  }
+
   void assertRefusal(AdminResponse response, String expectedFragment) {
     assertThat(response)
         .isInstanceOfSatisfying(

@@ -10,7 +10,6 @@ import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.StateCodec;
-import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,7 +111,7 @@ class RecoveryTest {
     middle.startProcess();
     assertWaiting("accept-data-loss");
     cluster.endOffset = 1500;
-    cluster.sendAdmin(ACCEPT_LOSS);
+    cluster.acceptDataLoss(0);
     cluster.waitUntilWhole(20_000);
     assertThat(cluster.getMember(0)).isSameAs(head);
   }
@@ -123,7 +122,7 @@ class RecoveryTest {
     startOnRebuiltDirectory(head, 1010, 1000);
     middle.startProcess();
     assertWaiting(tail.id);
-    cluster.sendAdmin(ACCEPT_LOSS);
+    cluster.acceptDataLoss(0);
     assertThat(cluster.getMember(0)).isSameAs(middle);
   }
 
@@ -178,7 +177,7 @@ class RecoveryTest {
     assertThat(preview.effects()).contains("--yes requires --resume-offset 400.");
     assertWaiting("accept-data-loss");
     cluster.endOffset = 400;
-    cluster.sendAdmin(ACCEPT_LOSS);
+    cluster.acceptDataLoss(0);
     cluster.waitUntilWhole(10_000);
     assertThat(cluster.getMember(0)).isSameAs(middle);
     assertThat(cluster.getLog().commitOffset()).isEqualTo(400);
@@ -199,6 +198,7 @@ class RecoveryTest {
   @Test
   void refusesToLoseMoreThanWasPreviewed() {
     loseAllButShortMiddle();
+    cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true));
     var confirmation = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false);
     middle.killProcess();
     assertThat(cluster.sendAdmin(confirmation).toString())
@@ -211,7 +211,7 @@ class RecoveryTest {
   @Test
   void keepsReplicaWithDiscardedEntriesUntilOperatorDeletesIt() {
     loseAllButShortMiddle();
-    cluster.sendAdmin(ACCEPT_LOSS);
+    cluster.acceptDataLoss(0);
     cluster.waitUntilWhole(10_000);
     cluster.replaceLeader(cluster.core.createSnapshot());
     tail.startProcess();
@@ -230,7 +230,7 @@ class RecoveryTest {
   void resumesFencedLogOnNodeWhoseDiscardedReplicaWasDeleted() {
     loseAllButShortMiddle();
     List.of(head, spare).forEach(ModelNode::killProcess);
-    cluster.sendAdmin(ACCEPT_LOSS);
+    cluster.acceptDataLoss(0);
     assertThat(cluster.getLog().otherReplicas()).isEmpty();
     tail.startProcess();
     assertWaiting("declare-lost");
@@ -322,7 +322,7 @@ class RecoveryTest {
     cluster.endOffset = 0;
     cluster.logBytes = 0;
     ModelNode added = cluster.addNode();
-    cluster.sendAdmin(ACCEPT_LOSS);
+    cluster.acceptDataLoss(0);
     cluster.waitUntilChain(2000, spare, added);
   }
 
@@ -471,6 +471,8 @@ class RecoveryTest {
 
     cluster.restartControllers(snapshot);
     cluster.runFor(5000);
+    // The preview of another operator must not validate the earlier revision.
+    cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true));
 
     cluster.assertRefusal(
         cluster.sendAdmin(ACCEPT_LOSS, new AdminCondition(0, base.revision(), 0)),
@@ -478,7 +480,6 @@ class RecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "t17-2", message = "confirmation of an erased preview")
   void refusesLossWithoutRevisionAfterRollbackHasErasedItsPreview() {
     loseAllButShortMiddle();
     byte[] snapshot = cluster.core.createSnapshot();

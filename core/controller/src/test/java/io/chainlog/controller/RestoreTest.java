@@ -580,7 +580,7 @@ class RestoreTest {
     cluster.runFor(5000);
 
     assertThat(cluster.getLog().resolution()).contains("accept-data-loss");
-    cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, false));
+    cluster.acceptDataLoss(0);
     cluster.waitUntilWhole(10_000);
   }
 
@@ -856,7 +856,7 @@ class RestoreTest {
       node.startProcess();
     }
     cluster.runFor(3000);
-    cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false));
+    cluster.acceptDataLoss(400);
     cluster.waitUntilWhole(10_000);
     restoreControllers(oldSnapshot);
     cluster.sendAdmin(ADOPT);
@@ -877,5 +877,42 @@ class RestoreTest {
     cluster.runFor(3000);
 
     assertThat(spare.rejection).contains("was removed");
+  }
+
+  @Test
+  void skipsEpochsOfOutageOnceForAllLeadersOfHalt() {
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.core.handleLeadershipLoss();
+    cluster.runFor(100_000);
+    for (int index = 0; index < 5; index++) {
+      cluster.restartControllers(cluster.core.createSnapshot());
+      cluster.runFor(2000);
+    }
+
+    cluster.nodes.forEach(ModelNode::startProcess);
+    cluster.runFor(5000);
+    cluster.waitUntilWhole(10_000);
+
+    // The last leader has started 108,000 ms after the stop.
+    assertThat(cluster.getLog().epoch()).isBetween(108_000L, 109_000L);
+  }
+
+  @Test
+  void detectsLostDecisionWhoseTableVersionWasIssuedAgainDuringHalt() {
+    List.of(head, middle, tail).forEach(node -> node.cutOffFromController = true);
+    cluster.sendAdmin(new AdminRequest.SetCopyLimit(1000));
+    cluster.runFor(200);
+    spare.killProcess();
+    cluster.restartControllers(oldSnapshot);
+    cluster.runFor(5000);
+    for (ModelNode node : List.of(head, middle, tail)) {
+      assertThat(cluster.sendAdmin(new AdminRequest.DeclareNodeLost(node.id, false)))
+          .isInstanceOf(AdminResponse.Result.class);
+    }
+
+    spare.startProcess();
+    cluster.runFor(5000);
+
+    assertThat(cluster.getStatus().halt()).contains("whose decisions the leader lacks");
   }
 }

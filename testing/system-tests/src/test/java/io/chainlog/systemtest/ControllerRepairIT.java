@@ -161,6 +161,8 @@ final class ControllerRepairIT {
 
       cli.runCommand("node declare-lost --yes " + node.getId()).assertFailure("is running at");
       cli.runCommand("log accept-data-loss --log 0").assertFailure("is running at");
+      cli.runCommand("log accept-data-loss --log 0 --resume-offset 0 --yes")
+          .assertFailure("requires the --revision");
       cli.runCommand("node remove --yes " + node.getId()).assertFailure("is running at");
       node.killProcess();
       cli.runCommand("node declare-lost --yes " + node.getId()).assertSuccess();

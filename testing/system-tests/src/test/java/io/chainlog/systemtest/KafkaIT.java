@@ -703,9 +703,12 @@ final class KafkaIT {
     Cli cli = Cli.createCli(cluster);
     Clusters.createWait("the acceptance of the loss")
         .untilAsserted(
-            () ->
-                cli.runCommand("log accept-data-loss --log 0 --resume-offset 1 --yes")
-                    .assertSuccess());
+            () -> {
+              String command = "log accept-data-loss --log 0 --resume-offset 1";
+              long revision =
+                  cli.runCommand(command + " --json").parseJson().get("revision").asLong();
+              cli.runCommand(command + " --yes --revision " + revision).assertSuccess();
+            });
   }
 
   private void startCluster(LocalClusterOptions.Builder options) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdminHistory {
   private static final int MAX_RECORDED_EFFECTS = 8;
 
-  /** An adoption can change every other subject. */
+  /** An adoption depends on every other subject, and can change it. */
   private static final String ADOPTION_SUBJECT =
       AdminJson.formatSubject(new AdminRequest.AdoptNodeState(List.of(), false));
 
@@ -31,7 +31,7 @@ public final class AdminHistory {
 
   /** Answers a repeated or outdated call, and passes any other to {@code planner}. */
   public AdminOutcome planCall(
-      AdminCall call, long timeMs, Function<AdminRequest, AdminOutcome> planner) {
+      AdminCall call, long timeMs, boolean isHalted, Function<AdminRequest, AdminOutcome> planner) {
     AdminCondition condition = call.condition();
     String json = AdminJson.encodeJson(call.request());
     List<AdminChange> history = state.getAdminChanges();
@@ -55,7 +55,7 @@ public final class AdminHistory {
                   .formatted(timeMs - condition.deadlineMs())));
     }
     String subject = AdminJson.formatSubject(call.request());
-    String conflict = findConflict(history, condition.baseRevision(), subject, json);
+    String conflict = findConflict(history, condition.baseRevision(), call.request());
     if (conflict != null) {
       return AdminOutcome.createAnswer(
           AdminException.rejectState(
@@ -75,7 +75,7 @@ public final class AdminHistory {
     long revision =
         Math.max(
             state.getNextAdminRevision(),
-            call.request() instanceof AdminRequest.AdoptNodeState ? timeMs : 0);
+            isHalted ? timeMs : 0);
     var changes = new ArrayList<>(outcome.changes());
     changes.add(
         new Change.RecordAdminChange(
@@ -114,22 +114,35 @@ public final class AdminHistory {
   }
 
   private @Nullable String findConflict(
-      List<AdminChange> history, long baseRevision, String subject, String json) {
+      List<AdminChange> history, long baseRevision, AdminRequest request) {
     if (baseRevision == 0) {
       return null;
     }
     if (!state.hasAdminRevision(baseRevision)) {
       return "the cluster is at revision " + state.getAdminRevision();
     }
+    String subject = AdminJson.formatSubject(request);
+    String json = AdminJson.encodeJson(request);
     return history.stream()
-        .filter(change -> change.revision() > baseRevision && !change.request().equals(json))
+        .filter(change -> change.revision() > baseRevision)
+        .filter(change -> !(isIdempotent(request) && change.request().equals(json)))
         .filter(
             change ->
                 change.subject().startsWith(subject)
                     || subject.startsWith(change.subject())
-                    || change.subject().equals(ADOPTION_SUBJECT))
+                    || change.subject().equals(ADOPTION_SUBJECT)
+                    || subject.equals(ADOPTION_SUBJECT))
         .map(change -> "revision %d has applied %s".formatted(change.revision(), change.request()))
         .findFirst()
         .orElse(null);
+  }
+
+  /** A request that gives up data does not identify it, so a repetition can give up other data. */
+  private static boolean isIdempotent(AdminRequest request) {
+    return !(request instanceof AdminRequest.AcceptDataLoss
+        || request instanceof AdminRequest.DeclareNodeLost
+        || request instanceof AdminRequest.RemoveNode
+        || request instanceof AdminRequest.DeleteReplica
+        || request instanceof AdminRequest.AdoptNodeState);
   }
 }

@@ -179,7 +179,8 @@ public final class Adoption {
             /* awaitsNodes= */ false,
             List.of(),
             clusterTimeMs,
-            List.of());
+            List.of(),
+            /* baseEpochTimeMs= */ 0);
     changes.add(new Change.PutSettings(settings.withClusterId(clusterId).withRestore(restore)));
   }
 

@@ -98,6 +98,11 @@ final class DataLossAcceptance {
                       ? "and no resume offset was accepted"
                       : "below the accepted offset " + request.minResumeOffset()));
     }
+    if (!request.preview() && view.log().lossPreviewEpoch() == 0) {
+      throw AdminException.rejectState(
+          "the controllers have no preview of this loss of log %s; run the preview first"
+              .formatted(view.log().formatName()));
+    }
     if (!request.preview() && view.log().hasRunSinceLossPreview()) {
       throw AdminException.rejectState(
           "log %s has run since the last preview, and may now lose more entries; repeat the preview"

@@ -22,6 +22,8 @@ import java.util.stream.Stream;
  *     lower revision: lost decisions have used fewer than one for each millisecond.
  * @param lostWitnessIds like {@code lostNodeIds}, but not cleared by a restart of the controllers.
  *     Their catalogs count as missing until the halt ends.
+ * @param baseEpochTimeMs the time at which a leader last raised {@code baseEpoch} for a cold start,
+ *     or 0 if a halt has ended since
  */
 public record RestoreRecord(
     long restoreId,
@@ -32,9 +34,10 @@ public record RestoreRecord(
     @JsonProperty(defaultValue = "false") boolean awaitsNodes,
     @JsonProperty(defaultValue = "[]") List<String> lostNodeIds,
     @JsonProperty(defaultValue = "0") long minAdminRevision,
-    @JsonProperty(defaultValue = "[]") List<String> lostWitnessIds) {
+    @JsonProperty(defaultValue = "[]") List<String> lostWitnessIds,
+    @JsonProperty(defaultValue = "0") long baseEpochTimeMs) {
   public static final RestoreRecord NONE =
-      new RestoreRecord(0, "", 0, 0, 0, false, List.of(), 0, List.of());
+      new RestoreRecord(0, "", 0, 0, 0, false, List.of(), 0, List.of(), 0);
 
   public RestoreRecord confirmTable(long confirmedRestoreId, int nextLogId, long clusterTimeMs) {
     return new RestoreRecord(
@@ -46,10 +49,11 @@ public record RestoreRecord(
         false,
         List.of(),
         clusterTimeMs,
-        List.of());
+        List.of(),
+        0);
   }
 
-  public RestoreRecord withBaseEpoch(long value) {
+  public RestoreRecord withBaseEpoch(long value, long timeMs) {
     return new RestoreRecord(
         restoreId,
         newerState,
@@ -59,7 +63,7 @@ public record RestoreRecord(
         awaitsNodes,
         lostNodeIds,
         minAdminRevision,
-        lostWitnessIds);
+        lostWitnessIds, timeMs);
   }
 
   RestoreRecord awaitNodes() {
@@ -72,7 +76,7 @@ public record RestoreRecord(
         true,
         List.of(),
         minAdminRevision,
-        lostWitnessIds);
+        lostWitnessIds, baseEpochTimeMs);
   }
 
   public RestoreRecord addLostNode(String nodeId) {
@@ -85,7 +89,7 @@ public record RestoreRecord(
         awaitsNodes,
         addId(lostNodeIds, nodeId),
         minAdminRevision,
-        addId(lostWitnessIds, nodeId));
+        addId(lostWitnessIds, nodeId), baseEpochTimeMs);
   }
 
   private static List<String> addId(List<String> nodeIds, String nodeId) {
@@ -102,6 +106,6 @@ public record RestoreRecord(
         awaitsNodes,
         lostNodeIds,
         minAdminRevision,
-        lostWitnessIds);
+        lostWitnessIds, baseEpochTimeMs);
   }
 }

@@ -290,8 +290,21 @@ public final class Operator {
         || lost.members().stream()
             .noneMatch(member -> cluster.hasIntactSuffix(member.identity(), log.logId()))) {
       cluster.countState(RareState.ALL_MEMBERS_OF_EPOCH_LOST);
-      sendRequest(new AdminRequest.AcceptDataLoss(TOPIC, log.log(), 0, Long.MAX_VALUE, false));
+      acceptLostEnd(log.log(), 0, Long.MAX_VALUE);
     }
+  }
+
+  /** Sends the preview that the controllers require, and then the confirmation. */
+  public void acceptLostEnd(int logIndex, long minResumeOffset, long maxLostEntries) {
+    sendRequest(
+        new AdminRequest.AcceptDataLoss(TOPIC, logIndex, 0, 0, true),
+        preview -> {
+          if (preview instanceof AdminResponse.Result) {
+            sendRequest(
+                new AdminRequest.AcceptDataLoss(
+                    TOPIC, logIndex, minResumeOffset, maxLostEntries, false));
+          }
+        });
   }
 
   private void acceptLossOfRanges(LogStatus log) {

@@ -39,7 +39,7 @@ class ResumePositionScenarioTest extends Scenario {
     network.healNetwork();
     runFor(3_000);
     assertThat(getChain().mode()).isEqualTo(ChainConfiguration.Mode.FENCED);
-    operator.sendRequest(new AdminRequest.AcceptDataLoss(Operator.TOPIC, LOG_ID, 3, 0, false));
+    operator.acceptLostEnd(LOG_ID, 3, 0);
 
     assertFollowerRecovers(nodeB);
   }

@@ -168,6 +168,11 @@ public final class LogCommand {
       throw new CommandException(
           "--yes requires --resume-offset with the offset at which the preview resumes the log, or --lost-entries with the number of entries that it gives up");
     }
+    // The offset does not limit the number of entries after it, so it cannot identify a preview.
+    if (resumeOffset != null && !change.hasRevision() && !change.isPreview()) {
+      throw new CommandException(
+          "--yes with --resume-offset requires the --revision that the preview printed");
+    }
     long defaultResumeOffset = change.isPreview() ? 0 : Long.MAX_VALUE;
     LogName log = logOptions.getLogName();
     connection.recordBaseRevision();

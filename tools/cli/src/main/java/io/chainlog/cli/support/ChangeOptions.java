@@ -20,14 +20,25 @@ public final class ChangeOptions {
     return !confirmed;
   }
 
-  public static void printEffects(AdminResponse.Result result, OutputOptions output) {
-    printEffects(result, "--yes", output);
+  public boolean hasRevision() {
+    return revision != null;
   }
 
-  static void printEffects(AdminResponse.Result result, String applyOptions, OutputOptions output) {
+  public static void printEffects(AdminResponse.Result result, OutputOptions output) {
+    printEffects(result, null, output);
+  }
+
+  static void printEffects(
+      AdminResponse.Result result, @Nullable Long revision, OutputOptions output) {
     record Effects(boolean applied, List<String> effects) {}
-    output.printResult(new Effects(result.applied(), result.effects()), result::effects);
+    record Preview(boolean applied, List<String> effects, long revision) {}
+    output.printResult(
+        result.applied() || revision == null
+            ? new Effects(result.applied(), result.effects())
+            : new Preview(false, result.effects(), revision),
+        result::effects);
     if (!result.applied()) {
+      String applyOptions = revision == null ? "--yes" : "--yes --revision " + revision;
       System.err.println("Preview only: nothing was changed. Add " + applyOptions + " to apply.");
     }
   }

@@ -134,7 +134,7 @@ public final class ConnectionOptions {
         Stream.concat(result.effects().stream(), furtherEffects.stream()).toList();
     ChangeOptions.printEffects(
         new AdminResponse.Result(result.applied(), effects),
-        "--yes --revision " + base.revision(),
+        base.revision(),
         output);
   }
 
