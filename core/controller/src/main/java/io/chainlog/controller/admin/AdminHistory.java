@@ -72,10 +72,7 @@ public final class AdminHistory {
             ? result.effects().stream().limit(MAX_RECORDED_EFFECTS).toList()
             : List.of();
     // The lost decisions have used revisions too, but fewer than one for each millisecond.
-    long revision =
-        Math.max(
-            state.getNextAdminRevision(),
-            isHalted ? timeMs : 0);
+    long revision = Math.max(state.getNextAdminRevision(), isHalted ? timeMs : 0);
     var changes = new ArrayList<>(outcome.changes());
     changes.add(
         new Change.RecordAdminChange(

@@ -63,7 +63,8 @@ public record RestoreRecord(
         awaitsNodes,
         lostNodeIds,
         minAdminRevision,
-        lostWitnessIds, timeMs);
+        lostWitnessIds,
+        timeMs);
   }
 
   RestoreRecord awaitNodes() {
@@ -76,7 +77,8 @@ public record RestoreRecord(
         true,
         List.of(),
         minAdminRevision,
-        lostWitnessIds, baseEpochTimeMs);
+        lostWitnessIds,
+        baseEpochTimeMs);
   }
 
   public RestoreRecord addLostNode(String nodeId) {
@@ -89,7 +91,8 @@ public record RestoreRecord(
         awaitsNodes,
         addId(lostNodeIds, nodeId),
         minAdminRevision,
-        addId(lostWitnessIds, nodeId), baseEpochTimeMs);
+        addId(lostWitnessIds, nodeId),
+        baseEpochTimeMs);
   }
 
   private static List<String> addId(List<String> nodeIds, String nodeId) {
@@ -106,6 +109,7 @@ public record RestoreRecord(
         awaitsNodes,
         lostNodeIds,
         minAdminRevision,
-        lostWitnessIds, baseEpochTimeMs);
+        lostWitnessIds,
+        baseEpochTimeMs);
   }
 }

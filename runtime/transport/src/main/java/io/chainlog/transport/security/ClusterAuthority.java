@@ -130,7 +130,8 @@ public final class ClusterAuthority {
       var purposes =
           new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
       var builder =
-          startCertificate(authority.getSubjectX500Principal(), MEMBER_SUBJECT, keys.getPublic(), validity)
+          startCertificate(
+                  authority.getSubjectX500Principal(), MEMBER_SUBJECT, keys.getPublic(), validity)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))

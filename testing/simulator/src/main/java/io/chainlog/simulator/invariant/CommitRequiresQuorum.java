@@ -1,15 +1,15 @@
 package io.chainlog.simulator.invariant;
 
-import io.chainlog.cluster.TopicDescriptor;
-import java.util.HashSet;
-import java.util.Set;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.simulator.runtime.EventLoop;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * P5: an entry commits only after every member of a long enough chain has synced it and that

@@ -1,19 +1,19 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.simulator.cluster.Operator;
-import io.chainlog.simulator.cluster.SimulatedCluster;
-import io.chainlog.simulator.cluster.ClusterShape;
-import io.chainlog.cluster.admin.AdminResponse;
-import io.chainlog.cluster.admin.AdminRequest;
-import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.storage.memory.MemoryDirectory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -122,7 +122,9 @@ class ShortChainScenarioTest extends LoadScenario {
             isolation.matchesMessage(from, to, message) && message instanceof PeerMessage);
   }
 
-  /** The checker expects three members, so a commit by two stands for a fault of the controllers. */
+  /**
+   * The checker expects three members, so a commit by two stands for a fault of the controllers.
+   */
   @RepeatedTest(1)
   void reportsCommitBelowMinimumAfterRefusedChangeOfChainLength() {
     cluster = new SimulatedCluster(loop, ClusterShape.createSingleLogShape(3));
@@ -136,6 +138,7 @@ class ShortChainScenarioTest extends LoadScenario {
 
     nodeC.crashProcess();
 
-    assertThatThrownBy(() -> appendEntries(1)).hasStackTraceContaining("committed before all members");
+    assertThatThrownBy(() -> appendEntries(1))
+        .hasStackTraceContaining("committed before all members");
   }
 }

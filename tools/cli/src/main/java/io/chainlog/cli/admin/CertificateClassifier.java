@@ -10,7 +10,8 @@ import javax.security.auth.x500.X500Principal;
 
 /**
  * Decides from its certificate whether a TLS server may be a node. It accepts every server, so no
- * secret may be sent. It compares only names, because a node with an invalid certificate counts too.
+ * secret may be sent. It compares only names, because a node with an invalid certificate counts
+ * too.
  */
 final class CertificateClassifier implements X509TrustManager {
   private final List<X500Principal> authorityNames;

@@ -1,8 +1,5 @@
 package io.chainlog.cli.admin;
 
-import javax.net.ssl.TrustManager;
-import java.util.Objects;
-import java.security.cert.X509Certificate;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cluster.admin.ClusterStatus;
@@ -22,8 +19,10 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -31,6 +30,7 @@ import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManager;
 
 /**
  * Guards the commands that give up a node's data. The controllers cannot tell a dead node from one
@@ -64,7 +64,8 @@ final class SilentNodeProbe {
         answers.put(
             node,
             CompletableFuture.supplyAsync(
-                () -> isNodeRunning(node.id(), node.address(), authorities), Thread::startVirtualThread));
+                () -> isNodeRunning(node.id(), node.address(), authorities),
+                Thread::startVirtualThread));
       }
     }
     answers.forEach(

@@ -133,9 +133,7 @@ public final class ConnectionOptions {
     List<String> effects =
         Stream.concat(result.effects().stream(), furtherEffects.stream()).toList();
     ChangeOptions.printEffects(
-        new AdminResponse.Result(result.applied(), effects),
-        base.revision(),
-        output);
+        new AdminResponse.Result(result.applied(), effects), base.revision(), output);
   }
 
   private RuntimeException reportUnknownOutcome(RuntimeException failure) {

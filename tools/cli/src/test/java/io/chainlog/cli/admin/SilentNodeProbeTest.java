@@ -1,11 +1,5 @@
 package io.chainlog.cli.admin;
 
-import io.netty.handler.ssl.SslProvider;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.JdkSslContext;
-import java.nio.file.Files;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,12 +12,18 @@ import io.chainlog.transport.security.SecurityContext;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +40,9 @@ class SilentNodeProbeTest {
     try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       var result =
           CompletableFuture.supplyAsync(
-              () -> SilentNodeProbe.isNodeRunning("n1", "127.0.0.1:" + server.getLocalPort(), List.of()));
+              () ->
+                  SilentNodeProbe.isNodeRunning(
+                      "n1", "127.0.0.1:" + server.getLocalPort(), List.of()));
       try (Socket socket = server.accept()) {
         ByteBuf frame = Unpooled.buffer();
         ResponseCodec.encodeResponse(response, frame);
@@ -59,7 +61,8 @@ class SilentNodeProbeTest {
   }
 
   /** Answers the first bytes of each connection with {@code answer}, and closes {@code server}. */
-  private static boolean probeService(ServerSocket server, byte[] answer, X509Certificate... authorities) throws IOException {
+  private static boolean probeService(
+      ServerSocket server, byte[] answer, X509Certificate... authorities) throws IOException {
     try (server) {
       Thread.startVirtualThread(
           () -> {
@@ -72,7 +75,8 @@ class SilentNodeProbeTest {
               }
             }
           });
-      return SilentNodeProbe.isNodeRunning("n1", "127.0.0.1:" + server.getLocalPort(), List.of(authorities));
+      return SilentNodeProbe.isNodeRunning(
+          "n1", "127.0.0.1:" + server.getLocalPort(), List.of(authorities));
     }
   }
 
@@ -129,17 +133,21 @@ class SilentNodeProbeTest {
     }
   }
 
-  private static boolean probeTlsService(SSLContext tls, byte[] answer, X509Certificate... authorities) throws IOException {
+  private static boolean probeTlsService(
+      SSLContext tls, byte[] answer, X509Certificate... authorities) throws IOException {
     return probeService(
         tls.getServerSocketFactory().createServerSocket(0, 4, InetAddress.getLoopbackAddress()),
-        answer, authorities);
+        answer,
+        authorities);
   }
 
   @Test
   void countsRefusedConnectionAsStoppedNode() throws IOException {
     try (var unlistened = new Socket()) {
       unlistened.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-      assertThat(SilentNodeProbe.isNodeRunning("n1", "127.0.0.1:" + unlistened.getLocalPort(), List.of()))
+      assertThat(
+              SilentNodeProbe.isNodeRunning(
+                  "n1", "127.0.0.1:" + unlistened.getLocalPort(), List.of()))
           .isFalse();
     }
   }
