@@ -8,6 +8,7 @@ from typing import Any
 
 from .connection import Connection
 from .history import ACKNOWLEDGED, Append, Entry, History, Query, Violation
+from .recovery import find_awaited_directories
 from .security import ClientSecurity
 from .wire import OK, RequestType, Response, Route, encode_append, encode_string
 
@@ -183,13 +184,10 @@ class Session:
         )
         return answer is not None
 
-    async def _declare_damaged_directories_lost(self, logs: list[JsonObject]) -> None:
-        """Ends the wait of a restarted sole survivor, only for a directory that a fault damaged."""
-        for node in self.damaged_nodes:
-            advice = f"start {node} on the earlier data directory"
-            if any(advice in log["resolution"] for log in logs):
-                print(f"  declaring the earlier directory of {node} lost", flush=True)
-                await self.send_admin_request(type="DeclareNodeLost", node=node, preview=False)
+    async def _declare_damaged_directories_lost(self, status: JsonObject) -> None:
+        for node in find_awaited_directories(status, self.damaged_nodes):
+            print(f"  declaring the earlier directory of {node} lost", flush=True)
+            await self.send_admin_request(type="DeclareNodeLost", node=node, preview=False)
 
     async def wait_until_whole(self, timeout_s: float, cause: str) -> bool:
         """Waits until all chains are whole and acknowledge appends; records a failure if not."""
@@ -211,7 +209,7 @@ class Session:
                 if logs and not reasons:
                     self.damaged_nodes.clear()
                     return True
-                await self._declare_damaged_directories_lost(logs)
+                await self._declare_damaged_directories_lost(status)
             await asyncio.sleep(0.1)
         self.record_failure("recovery", f"not whole {timeout_s} s after {cause}: {reasons}")
         return False
