@@ -188,6 +188,15 @@ final class CommandContractIT {
   }
 
   @Test
+  void loadsClassesFromTheAotCache() {
+    assertThat(
+            cli.withVariable("CHAINLOG_JAVA_OPTS", "-Xlog:class+load:stdout")
+                .runCommand("--version")
+                .getLines())
+        .anyMatch(line -> line.contains(" io.chainlog.") && line.endsWith("shared objects file"));
+  }
+
+  @Test
   void refusesAnEmptyBootstrapVariable() {
     cli.withVariable("CHAINLOG_BOOTSTRAP", "")
         .runCommand("append --log 0", "entry\n")

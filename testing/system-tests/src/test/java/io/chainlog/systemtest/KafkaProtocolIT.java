@@ -211,6 +211,11 @@ final class KafkaProtocolIT {
       assertThat(produceBatch(0, 0, "first").baseOffset())
           .isEqualTo(name.equals("librdkafka") ? Integer.MIN_VALUE : -1);
     }
+    socket.callApi(
+        new ApiVersionsRequestData().setClientSoftwareName("kafka-python"),
+        3,
+        new ApiVersionsResponseData());
+    assertThat(produceValue(0, 0, "first")).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
     // kafka-python sends ApiVersions only on its bootstrap connection.
     socket = openSocket(0);
     assertThat(produceValue(0, 0, "first")).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
@@ -276,6 +281,8 @@ final class KafkaProtocolIT {
 
     cluster.stopCluster();
     cli.runCommand(command + " --kafka-allow-non-idempotent").assertSuccess();
+    // A LocalCluster ends only the processes that ran when it was opened, and its own.
+    cluster = LocalCluster.openCluster(cluster.getDirectory());
     socket = openSocket(0);
     Clusters.createWait("the acknowledgement").until(() -> sendBatch(request).errorCode() == 0);
   }
