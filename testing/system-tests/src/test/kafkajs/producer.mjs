@@ -1,6 +1,6 @@
 // Usage: node producer.mjs BOOTSTRAP_ADDRESS...
-// Prints the address of partition 0's leader. Then sends each input line to all partitions of the
-// topic `default` in one call, and prints `sent` and `acknowledged`.
+// Prints the address of partition 0's leader. Then sends each word of an input line to all partitions
+// of the topic `default` in a concurrent call, and prints `sent` and `acknowledged`.
 import { createInterface } from 'node:readline';
 import { setImmediate } from 'node:timers/promises';
 import kafkajs from 'kafkajs';
@@ -26,8 +26,12 @@ const leaders = await listLeaders(kafka.admin());
 const producer = kafka.producer({ idempotent: true });
 await producer.connect();
 console.log(leaders[0]);
-for await (const value of createInterface({ input: process.stdin })) {
-  const result = producer.send({ topic: TOPIC, messages: leaders.map((_, partition) => ({ partition, value })) });
+for await (const line of createInterface({ input: process.stdin })) {
+  const result = Promise.all(
+    line
+      .split(' ')
+      .map((value) => producer.send({ topic: TOPIC, messages: leaders.map((_, partition) => ({ partition, value })) })),
+  );
   // With open connections, the requests are written before the next iteration of the event loop.
   await setImmediate();
   console.log('sent');

@@ -24,6 +24,14 @@ public record ChainConfiguration(
     boolean requiresLeaseWait,
     long trimOffset,
     RepairOrders repairs) {
+  /** Only long outages of the controllers raise an epoch above this. */
+  public static final long LARGE_EPOCH = 1 << 29;
+
+  /**
+   * A log above {@link #LARGE_EPOCH} skips at least this many epochs at an accepted loss, a cold
+   * start or an adoption, so that as many consecutive ones can share a 31-bit epoch of Kafka.
+   */
+  public static final int MIN_HISTORY_EPOCH_GAP = 2048;
 
   /** Whether the epoch can commit. */
   public enum Mode {

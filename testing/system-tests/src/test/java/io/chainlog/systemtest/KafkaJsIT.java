@@ -8,11 +8,13 @@ import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +27,25 @@ final class KafkaJsIT {
 
   @Test
   void storesEveryRecordOfACallDuringWhichALeaderFails() throws Exception {
+    assertThat(sendDuringFailover(List.of("second")))
+        .hasSize(LOG_COUNT)
+        .allSatisfy(values -> assertThat(values).containsExactly("first", "second"));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "kafkajs-concurrent-sends", message = "order of concurrent calls")
+  void keepsTheOrderOfConcurrentCallsDuringWhichALeaderFails() throws Exception {
+    // Each call retries after a random delay, so about one of 30! outcomes keeps the order.
+    List<String> values = IntStream.range(10, 40).mapToObj(index -> "second-" + index).toList();
+
+    assertThat(sendDuringFailover(values).getFirst())
+        .containsAll(values)
+        .as("order of concurrent calls")
+        .isSorted();
+  }
+
+  /** Sends each of {@code values} in a concurrent call, and returns the values of each log. */
+  private List<List<String>> sendDuringFailover(List<String> values) throws Exception {
     assumeTrue(Files.exists(CLIENT_DIRECTORY.resolve("node_modules")), "kafkajs is not installed");
     try (LocalCluster cluster =
         LocalCluster.startCluster(
@@ -40,18 +61,16 @@ final class KafkaJsIT {
         assertThat(readLine(producer)).isEqualTo("acknowledged");
 
         leader.pauseProcess();
-        sendValue(producer, "second");
+        sendValue(producer, String.join(" ", values));
         leader.killProcess();
         assertThat(readLine(producer)).isEqualTo("acknowledged");
       } finally {
         producer.destroyForcibly().waitFor();
       }
 
-      for (int log = 0; log < LOG_COUNT; log++) {
-        assertThat(Cli.createCli(cluster).runCommand("read --log " + log).getLines())
-            .as("values of log=%d", log)
-            .containsExactly("first", "second");
-      }
+      return IntStream.range(0, LOG_COUNT)
+          .mapToObj(log -> Cli.createCli(cluster).runCommand("read --log " + log).getLines())
+          .toList();
     }
   }
 

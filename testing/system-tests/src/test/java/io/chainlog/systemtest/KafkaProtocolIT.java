@@ -13,6 +13,7 @@ import io.chainlog.systemtest.support.KafkaSocket;
 import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -60,6 +61,7 @@ final class KafkaProtocolIT {
   private LocalCluster cluster;
   private KafkaSocket socket;
   private String topic = "default";
+  private long recordTimestampMs = 1;
 
   @AfterEach
   void killCluster() throws IOException {
@@ -364,6 +366,48 @@ final class KafkaProtocolIT {
   }
 
   @Test
+  void storesAnEqualRecordOfANewEpochOnlyIfItsTimestampIsLater() throws Exception {
+    startCluster(1, 1);
+    produceUntilStored(0, 0, "ping");
+    recordTimestampMs++;
+    assertThat(produceValue(1, 0, "ping")).isEqualTo(Errors.NONE);
+    recordTimestampMs--;
+    assertThat(produceValue(1, 1, "earlier event")).isEqualTo(Errors.NONE);
+    recordTimestampMs++;
+
+    assertThat(produceValue(2, 0, "ping")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  @Test
+  void comparesRecordsWhoseTimestampsOnlyAnotherConnectionKnows() throws Exception {
+    startCluster(1, 1);
+    recordTimestampMs = 5;
+    produceUntilStored(0, 0, "ping");
+    socket = openSocket(0);
+    recordTimestampMs = 1;
+    produceUntilStored(0, 1, "earlier event");
+    recordTimestampMs = 5;
+
+    assertThat(produceValue(1, 0, "ping")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  @Test
+  void delaysLaterRecordsWhileARefusalMayCauseFurtherEpochs() throws Exception {
+    startCluster(1, 1);
+    produceUntilStored(0, 0, "ping");
+    long startNanos = System.nanoTime();
+    assertThat(produceValue(1, 0, "ping")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    recordTimestampMs++;
+
+    Errors result =
+        Clusters.createWait("the end of the backoff")
+            .until(() -> produceValue(2, 0, "ping"), error -> error != Errors.NOT_LEADER_OR_FOLLOWER);
+
+    assertThat(result).isEqualTo(Errors.NONE);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(1));
+  }
+
+  @Test
   void refusesRenumberedBatchesThatMayBeTrimmed() throws Exception {
     startCluster(1, 1);
     socket.callApi(new ApiVersionsRequestData(), 0, new ApiVersionsResponseData());
@@ -508,7 +552,6 @@ final class KafkaProtocolIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "t16-6", message = "leader of the available topic")
   void givesKafkaJsARunningLeaderWhileTheOldestTopicIsDown() throws Exception {
     cluster =
         LocalCluster.startCluster(
@@ -695,7 +738,7 @@ final class KafkaProtocolIT {
             (short) epoch,
             sequence,
             Stream.of(values)
-                .map(value -> new SimpleRecord(/* timestamp= */ 1L, value.getBytes(UTF_8)))
+                .map(value -> new SimpleRecord(recordTimestampMs, value.getBytes(UTF_8)))
                 .toArray(SimpleRecord[]::new)));
   }
 

@@ -108,6 +108,9 @@ public final class LogEditor {
    */
   public LogEditor resetToReplica(
       ChainMember reference, LogPosition position, LogPosition endPosition) {
+    if (epoch > ChainConfiguration.LARGE_EPOCH) {
+      epoch += ChainConfiguration.MIN_HISTORY_EPOCH_GAP;
+    }
     fenceEpoch().setReference(reference, position);
     lossPreviewEpoch = 0;
     lossPreviewPosition = null;

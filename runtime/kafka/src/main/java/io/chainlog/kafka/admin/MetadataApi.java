@@ -9,12 +9,8 @@ import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
@@ -24,6 +20,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrok
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Describes brokers and topics from the node's chain table. It never creates a topic. */
 public final class MetadataApi {
@@ -34,9 +31,11 @@ public final class MetadataApi {
   private static final int KAFKA_JS_VERSION = 6;
 
   private final ClusterAccess cluster;
+  private final SingleLeaderSelector leaderSelector;
 
   public MetadataApi(ClusterAccess cluster) {
     this.cluster = cluster;
+    leaderSelector = new SingleLeaderSelector(cluster);
   }
 
   /**
@@ -49,19 +48,25 @@ public final class MetadataApi {
     return (view.isCurrent()
             ? CompletableFuture.completedFuture(true)
             : ChainConfirmation.confirmChains(cluster, view))
-        .thenApply(
+        .thenCompose(
             isConfirmed -> {
-              Broker localBroker = view.findLocalBroker();
-              if (!isConfirmed || localBroker == null) {
+              if (!isConfirmed) {
                 throw Errors.BROKER_NOT_AVAILABLE.exception();
               }
-              return createResponse(exchange, request, localBroker);
+              return exchange.getVersion() == KAFKA_JS_VERSION && exchange.getSoftware().mayBeKafkaJs()
+                  ? leaderSelector
+                      .selectLeader(exchange.getClientId())
+                      .thenApply(selection -> createResponse(exchange, request, selection.view(), selection.leader()))
+                  : CompletableFuture.completedFuture(createResponse(exchange, request, view, /* singleLeader= */ null));
             });
   }
 
   private static MetadataResponseData createResponse(
-      KafkaExchange exchange, MetadataRequestData request, Broker localBroker) {
-    ClusterView view = exchange.getView();
+      KafkaExchange exchange, MetadataRequestData request, ClusterView view, @Nullable Broker singleLeader) {
+    Broker localBroker = view.findLocalBroker();
+    if (localBroker == null) {
+      throw Errors.BROKER_NOT_AVAILABLE.exception();
+    }
     // Any node relays an administrative request to the controllers.
     var response =
         new MetadataResponseData()
@@ -96,48 +101,17 @@ public final class MetadataApi {
     if (exchange.getVersion() >= FIRST_VERSION_WITH_TOPIC_IDS) {
       response.topics().forEach(topic -> addLeaderEpochs(view, topic));
     }
-    if (exchange.getVersion() == KAFKA_JS_VERSION && exchange.getSoftware().mayBeKafkaJs()) {
-      assignSingleLeader(response, view, exchange.getClientId());
+    if (singleLeader != null) {
+      assignSingleLeader(response, singleLeader);
     }
     return response;
   }
 
-  /**
-   * When kafkajs retries a call, it omits each broker that has answered, and so the records of a
-   * partition that has moved to such a broker. With one leader, it repeats the whole call.
-   *
-   * <p>A change of that leader reorders concurrent calls, so it depends neither on the requested
-   * topics nor on the answering node. It leads a log of the oldest replicated topic, whose chain
-   * replaces it if it fails.
-   */
-  private static void assignSingleLeader(
-      MetadataResponseData response, ClusterView view, String clientId) {
-    record Candidate(boolean isSoleReplica, int firstLogId, int brokerId) {}
-    var candidates = new ArrayList<Candidate>();
-    for (TopicDescriptor topic : view.getTopics()) {
-      for (int index = 0; index < topic.logIds().size(); index++) {
-        List<Broker> replicas = view.listReplicas(topic, index);
-        if (!replicas.isEmpty()) {
-          candidates.add(
-              new Candidate(
-                  replicas.size() == 1, topic.logIds().getFirst(), replicas.getFirst().id()));
-        }
-      }
-    }
-    candidates.stream()
-        .min(
-            Comparator.comparing(Candidate::isSoleReplica)
-                .thenComparingInt(Candidate::firstLogId)
-                .thenComparing(
-                    candidate ->
-                        UUID.nameUUIDFromBytes(
-                            (clientId + candidate.brokerId()).getBytes(StandardCharsets.UTF_8))))
-        .ifPresent(
-            leader ->
-                response.topics().stream()
-                    .flatMap(topic -> topic.partitions().stream())
-                    .filter(partition -> !partition.replicaNodes().isEmpty())
-                    .forEach(partition -> partition.setLeaderId(leader.brokerId())));
+  private static void assignSingleLeader(MetadataResponseData response, Broker leader) {
+    response.topics().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .filter(partition -> !partition.replicaNodes().isEmpty())
+        .forEach(partition -> partition.setLeaderId(leader.id()));
   }
 
   private static void addLeaderEpochs(ClusterView view, MetadataResponseTopic topic) {

@@ -34,10 +34,10 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterView {
   private final long clusterId;
   private final String localNodeId;
-  private final String localClientAddress;
   private final boolean isCurrent;
   private final Map<String, TopicDescriptor> topics = new TreeMap<>();
   private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
+  private final Map<String, String> clientAddresses = new HashMap<>();
 
   private final Map<String, Broker> brokersByNodeId = new LinkedHashMap<>();
   private final List<Broker> brokers;
@@ -64,8 +64,6 @@ public final class ClusterView {
     this.localNodeId = localNodeId;
     this.isCurrent = isCurrent;
     localReplicas = table.localReplicas();
-    NodeDescriptor localNode = table.nodeFinder().apply(localNodeId);
-    localClientAddress = localNode == null ? "" : localNode.clientAddress();
     // Tools contact every listed broker, so a failed node must disappear with its memberships.
     var nodeIds = new TreeSet<>(Set.of(localNodeId));
     for (TopicDescriptor topic : table.topics()) {
@@ -81,7 +79,11 @@ public final class ClusterView {
     var usedIds = new HashSet<Integer>();
     for (String nodeId : nodeIds) {
       NodeDescriptor node = table.nodeFinder().apply(nodeId);
-      if (node != null && !node.kafkaAddress().isEmpty()) {
+      if (node == null) {
+        continue;
+      }
+      clientAddresses.put(nodeId, node.clientAddress());
+      if (!node.kafkaAddress().isEmpty()) {
         brokersByNodeId.put(
             nodeId,
             new Broker(
@@ -153,21 +155,30 @@ public final class ClusterView {
                     member ->
                         member.state() == ChainMember.State.SERVING
                             && member.identity().nodeId().equals(localNodeId))
-        ? localClientAddress
+        ? getClientAddress(localNodeId)
         : null;
   }
 
-  /** Returns {@link LeaderEpochs#NO_EPOCH} unless the leader is a member, and so has a history. */
-  public int findLeaderEpoch(LogName log) {
+  /** Returns a node's address for native clients, which is empty if the table has none. */
+  public String getClientAddress(String nodeId) {
+    return clientAddresses.getOrDefault(nodeId, "");
+  }
+
+  public boolean isLocalMember(ChainConfiguration chain) {
+    return chain.members().stream().anyMatch(member -> member.identity().nodeId().equals(localNodeId));
+  }
+
+  public @Nullable ChainConfiguration findChain(LogName log) {
     TopicDescriptor topic = topics.get(log.topic());
-    ChainConfiguration chain =
-        topic == null || log.index() < 0 || log.index() >= topic.logIds().size()
-            ? null
-            : chains.get(topic.logIds().get(log.index()));
+    return topic == null || log.index() < 0 || log.index() >= topic.logIds().size()
+        ? null
+        : chains.get(topic.logIds().get(log.index()));
+  }
+
+  /** Returns {@link LeaderEpochs#NO_EPOCH} for an unknown log. */
+  public int findLeaderEpoch(LogName log) {
+    ChainConfiguration chain = findChain(log);
     return chain == null
-            || (chain.mode() == ChainConfiguration.Mode.RUNNING
-                && chain.members().stream()
-                    .noneMatch(member -> brokersByNodeId.containsKey(member.identity().nodeId())))
         ? LeaderEpochs.NO_EPOCH
         : LeaderEpochs.toLeaderEpoch(chain.logId(), chain.epoch());
   }

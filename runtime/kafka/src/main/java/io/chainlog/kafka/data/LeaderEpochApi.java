@@ -2,9 +2,10 @@ package io.chainlog.kafka.data;
 
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
-import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.cluster.LeaderEpochs;
@@ -63,38 +64,57 @@ public final class LeaderEpochApi {
       KafkaExchange exchange, String topicName, OffsetForLeaderPartition request) {
     var log = new LogName(topicName, request.partition());
     exchange.getPrincipal().checkAction(Permissions.Action.READ, topicName);
-    TopicDescriptor topic = exchange.checkLeadership(log);
+    exchange.checkLeadership(log);
     exchange.checkFirstMention(log);
     ClusterView view = exchange.getView();
     view.checkLeaderEpoch(log, request.currentLeaderEpoch());
     int leaderEpoch = view.findLeaderEpoch(log);
-    if (leaderEpoch == LeaderEpochs.NO_EPOCH) {
+    ChainConfiguration chain = view.findChain(log);
+    if (chain == null || leaderEpoch == LeaderEpochs.NO_EPOCH) {
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
     }
     if (request.leaderEpoch() < 0 || request.leaderEpoch() > leaderEpoch) {
       // The offset is undefined, so the consumer applies auto.offset.reset.
       return CompletableFuture.completedFuture(new EpochEndOffset());
     }
-    int logId = topic.logIds().get(log.index());
-    long chainEpoch = LeaderEpochs.toChainEpoch(logId, request.leaderEpoch());
+    long chainEpoch = LeaderEpochs.toChainEpoch(chain.logId(), request.leaderEpoch());
+    return (view.isLocalMember(chain)
+            ? queryLocalHistory(view, log, chain, chainEpoch)
+            : searchRemoteEntries(view, log, chain, chainEpoch))
+        .thenApply(
+            new EpochEndOffset().setLeaderEpoch(chainEpoch < 1 ? leaderEpoch : request.leaderEpoch())::setEndOffset);
+  }
+
+  private CompletableFuture<Long> queryLocalHistory(
+      ClusterView view, LogName log, ChainConfiguration chain, long chainEpoch) {
     return cluster
         .getClient()
         .getOffsetRange(log)
         .thenCompose(
             range ->
                 view.getLocalReplicas()
-                    .fetchHistory(logId)
+                    .fetchHistory(chain.logId())
                     .thenApply(
                         history -> {
                           // Before the epoch's marker, the replica may still be truncated.
-                          if (LeaderEpochs.toLeaderEpoch(logId, history.getLastEpoch())
-                              != leaderEpoch) {
+                          if (history.getLastEpoch() != chain.epoch()) {
                             throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
                           }
-                          return new EpochEndOffset()
-                              .setLeaderEpoch(chainEpoch < 1 ? leaderEpoch : request.leaderEpoch())
-                              .setEndOffset(computeEndOffset(history, chainEpoch, range));
+                          return computeEndOffset(history, chainEpoch, range);
                         }));
+  }
+
+  /** The native client's own route could still name a member of an abandoned history. */
+  private CompletableFuture<Long> searchRemoteEntries(
+      ClusterView view, LogName log, ChainConfiguration chain, long chainEpoch) {
+    String address =
+        chain.members().stream()
+            .filter(member -> member.state() == ChainMember.State.SERVING)
+            .map(member -> view.getClientAddress(member.identity().nodeId()))
+            .filter(memberAddress -> !memberAddress.isEmpty())
+            .findFirst()
+            .orElseThrow(Errors.NOT_LEADER_OR_FOLLOWER::exception);
+    return new EpochEndSearch(cluster.getClient(), address, log, chainEpoch).findEndOffset();
   }
 
   /** A head only appends, so a position is valid up to the end of the term of its epoch. */

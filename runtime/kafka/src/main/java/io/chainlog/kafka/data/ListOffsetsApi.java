@@ -68,7 +68,7 @@ public final class ListOffsetsApi {
     exchange.checkFirstMention(log);
     ChainlogClient client = cluster.getClient();
     if (timestampMs == LATEST || timestampMs == EARLIEST) {
-      return findBound(log, exchange.getView().findLocalSource(topic, log.index()), request);
+      return findBound(log, topic.logIds().get(log.index()), exchange.getView().findLocalSource(topic, log.index()), request);
     }
     if (timestampMs < 0) {
       throw Errors.UNSUPPORTED_VERSION.exception();
@@ -111,19 +111,22 @@ public final class ListOffsetsApi {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** As in a {@link PartitionFetch}, only the local replica's answer has a known leader epoch. */
+  /** As in a {@link PartitionFetch}, the answer has the request's leader epoch if that still holds. */
   private CompletableFuture<ListOffsetsPartitionResponse> findBound(
-      LogName log, @Nullable String localAddress, ListOffsetsPartition request) {
+      LogName log, int logId, @Nullable String localAddress, ListOffsetsPartition request) {
     ChainlogClient client = cluster.getClient();
     int leaderEpoch =
-        localAddress == null
-            ? LeaderEpochs.NO_EPOCH
-            : LeaderEpochs.normalizeEpoch(request.currentLeaderEpoch());
+        LeaderEpochs.normalizeEpoch(request.currentLeaderEpoch());
     return (localAddress == null
             ? client.getOffsetRange(log)
             : client.getOffsetRangeFromMember(localAddress, log))
         .thenApply(
             range -> request.timestamp() == LATEST ? range.latestOffset() : range.startOffset())
+        .thenCompose(
+            offset ->
+                localAddress == null && leaderEpoch != LeaderEpochs.NO_EPOCH && offset > 0
+                    ? checkPreviousEpoch(log, offset, LeaderEpochs.toChainEpoch(logId, leaderEpoch))
+                    : CompletableFuture.completedFuture(offset))
         .thenCompose(
             offset ->
                 cluster
@@ -135,5 +138,19 @@ public final class ListOffsetsApi {
                               .setOffset(offset)
                               .setLeaderEpoch(leaderEpoch);
                         }));
+  }
+
+  /** Returns {@code offset}, unless a node with a later table has answered. */
+  private CompletableFuture<Long> checkPreviousEpoch(LogName log, long offset, long maxEpoch) {
+    return cluster
+        .getClient()
+        .findEntry(log, offset - 1)
+        .thenApply(
+            entry -> {
+              if (entry.isPresent() && entry.get().getEpoch() > maxEpoch) {
+                throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
+              }
+              return offset;
+            });
   }
 }

@@ -223,19 +223,17 @@ public final class ProduceApi {
           return entries;
         };
     if (header.hasProducerId()) {
-      short epoch = header.producerEpoch();
-      int sequence = header.baseSequence();
+      var fields = new ProducerStream.BatchHeader(header.producerEpoch(), header.baseSequence(), header.baseTimestamp(), header.maxTimestamp());
       return stream
           .getOrder()
           .submitBatch(
-              header, isOldest -> stream.convertAndAppend(epoch, sequence, converter, isOldest));
+              header, isOldest -> stream.convertAndAppend(fields, converter, isOldest));
     }
     byte[] entries = converter.get();
     // A failure leaves a gap in the sequences that the gateway chose, so it starts a new stream.
     return stream
         .appendBatch(
-            (short) 0,
-            stream.allocateSequences(header.countOrNull()),
+            new ProducerStream.BatchHeader((short) 0, stream.allocateSequences(header.countOrNull()), header.baseTimestamp(), header.maxTimestamp()),
             entries,
             /* isOldest= */ false)
         .exceptionallyComposeAsync(

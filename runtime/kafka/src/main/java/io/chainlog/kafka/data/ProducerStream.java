@@ -25,6 +25,9 @@ final class ProducerStream {
    */
   private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+  /** The fields of a batch's header, which unlike it do not retain the request's frame. */
+  record BatchHeader(short epoch, int sequence, long firstTimestampMs, long maxTimestampMs) {}
+
   private final ClusterAccess cluster;
   private final PendingAppends pendingAppends;
   private final BatchOrder order = new BatchOrder();
@@ -75,15 +78,15 @@ final class ProducerStream {
 
   /** A renumbered batch can combine an invalid record with stored ones. */
   CompletableFuture<Long> convertAndAppend(
-      short epoch, int sequence, Supplier<byte[]> converter, boolean isOldest) {
+      BatchHeader header, Supplier<byte[]> converter, boolean isOldest) {
     try {
-      return appendBatch(epoch, sequence, converter.get(), isOldest);
+      return appendBatch(header, converter.get(), isOldest);
     } catch (ApiException refusal) {
       if (renumbersBatches
-          && epoch > 0
-          && (sequence == 0 || isOldest)
+          && header.epoch() > 0
+          && (header.sequence() == 0 || isOldest)
           && ProduceErrors.isPermanent(refusal)) {
-        return guard.refuseBatch(epoch, refusal);
+        return guard.refuseBatch(header.epoch(), refusal);
       }
       throw refusal;
     }
@@ -93,7 +96,8 @@ final class ProducerStream {
    * Appends {@code entries} at consecutive offsets, and returns the first offset. With {@code
    * isOldest}, the batch may follow a gap in the sequences.
    */
-  CompletableFuture<Long> appendBatch(short epoch, int sequence, byte[] entries, boolean isOldest) {
+  CompletableFuture<Long> appendBatch(BatchHeader header, byte[] entries, boolean isOldest) {
+    short epoch = header.epoch();
     if (highestRequestId == null
         || highestRequestId.isCompletedExceptionally()
         || System.nanoTime() - confirmationNanos > MAX_IDLE_NANOS) {
@@ -104,7 +108,7 @@ final class ProducerStream {
     lastResult =
         highestRequestId.thenCompose(
             highestId -> {
-              long requestId = SequenceNumbers.computeRequestId(epoch, sequence, highestId);
+              long requestId = SequenceNumbers.computeRequestId(epoch, header.sequence(), highestId);
               long previousId =
                   isOldest ? Request.NO_REQUEST_ID : SequenceNumbers.findPreviousId(requestId);
               boolean mayRepeatRecords =
@@ -115,7 +119,7 @@ final class ProducerStream {
               // The head refuses a delayed batch once a later epoch may have repeated its records.
               long epochEndId = SequenceNumbers.computeLastId(epoch);
               return (mayRepeatRecords
-                      ? guard.checkBatch(epoch, entries)
+                      ? guard.checkBatch(epoch, entries, header.firstTimestampMs())
                       : CompletableFuture.completedFuture(epochEndId))
                   .thenCompose(
                       maxPriorId ->
@@ -124,6 +128,7 @@ final class ProducerStream {
                               previousId,
                               Math.min(maxPriorId, epochEndId),
                               entries,
+                              header.maxTimestampMs(),
                               previousResult));
             });
     return pendingAppends.trackBatch(log, entries, lastResult);
@@ -134,6 +139,7 @@ final class ProducerStream {
       long previousId,
       long maxPriorId,
       byte[] entries,
+      long maxTimestampMs,
       CompletableFuture<Long> previousResult) {
     EntryGroups.assignRequestIds(entries, requestId);
     Supplier<CompletableFuture<Long>> attempt =
@@ -150,7 +156,7 @@ final class ProducerStream {
                         .thenCompose(_ -> attempt.get()))
         .thenApplyAsync(
             offset -> {
-              guard.recordAcknowledgement(requestId, entries);
+              guard.recordAcknowledgement(requestId, entries, maxTimestampMs);
               confirmationNanos = System.nanoTime();
               highestRequestId =
                   requireNonNull(highestRequestId)

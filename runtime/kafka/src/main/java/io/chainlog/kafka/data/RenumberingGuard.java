@@ -13,6 +13,7 @@ import io.chainlog.protocol.Request;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -21,10 +22,22 @@ import org.apache.kafka.common.protocol.Errors;
  * raises its epoch after any failed record, and renumbers all batches without a response. Such a
  * batch cannot be told from new, equal records, so it is neither stored nor acknowledged. There is
  * one guard for each {@link ProducerStream}. Confined to the gateway's loop.
+ *
+ * <p>Each refusal raises the epoch of all partitions, which could then refuse equal records in turn
+ * for ever. Two rules end that. A renumbered record keeps its timestamp, so one with a later
+ * timestamp is new. And after a refusal, such a record waits until the other partitions have had
+ * theirs, because the next batch can start in the millisecond in which its batch ends.
  */
 final class RenumberingGuard {
   /** An idempotent producer has at most this many batches of a partition without a response. */
   private static final int MAX_UNRESOLVED_BATCH_COUNT = 5;
+
+  private static final long REFUSAL_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Consecutive batches that this connection has stored, and their highest producer timestamp. */
+  private record AcknowledgedRun(long firstId, long lastId, int batchCount, long maxTimestampMs) {
+    static final AcknowledgedRun EMPTY = new AcknowledgedRun(0, Request.NO_REQUEST_ID, 0, Long.MIN_VALUE);
+  }
 
   /**
    * The number of the producer's last records that were read, whether one was equal, and how many
@@ -42,11 +55,10 @@ final class RenumberingGuard {
   private final LogName log;
   private final String clientId;
 
-  /**
-   * The last id that this connection has acknowledged. It only selects an error code, because a
-   * producer can ignore a late response.
-   */
-  private long acknowledgedId = Request.NO_REQUEST_ID;
+  /** These batches can still be unresolved, because a producer can ignore a late response. */
+  private AcknowledgedRun run = AcknowledgedRun.EMPTY;
+
+  private long backoffEndNanos = System.nanoTime();
 
   /** The producer's highest stored id during the refusals that the next two fields count. */
   private long comparedId = Request.NO_REQUEST_ID;
@@ -63,15 +75,23 @@ final class RenumberingGuard {
     this.clientId = clientId;
   }
 
-  void recordAcknowledgement(long firstRequestId, byte[] entries) {
-    acknowledgedId = firstRequestId + EntryGroups.streamEntryIndexes(entries).count() - 1;
+  void recordAcknowledgement(long firstId, byte[] entries, long maxTimestampMs) {
+    long lastId = firstId + EntryGroups.streamEntryIndexes(entries).count() - 1;
+    run =
+        firstId == run.lastId() + 1
+            ? new AcknowledgedRun(
+                run.firstId(),
+                lastId,
+                Math.min(run.batchCount() + 1, MAX_UNRESOLVED_BATCH_COUNT),
+                Math.max(run.maxTimestampMs(), maxTimestampMs))
+            : new AcknowledgedRun(firstId, lastId, 1, maxTimestampMs);
   }
 
   /**
    * Returns the highest id that was compared. The batch must not be stored after a higher one.
    * {@code entries} have no request ids yet, and {@code epoch} is positive.
    */
-  CompletableFuture<Long> checkBatch(short epoch, byte[] entries) {
+  CompletableFuture<Long> checkBatch(short epoch, byte[] entries, long firstTimestampMs) {
     return cluster
         .getClient()
         .getHighestRequestId(log, clientId)
@@ -79,7 +99,7 @@ final class RenumberingGuard {
             highestId ->
                 !SequenceNumbers.precedesEpoch(highestId, epoch)
                     ? CompletableFuture.completedFuture(highestId)
-                    : compareBatches(highestId, entries, MAX_UNRESOLVED_BATCH_COUNT)
+                    : compareLastBatches(highestId, entries, firstTimestampMs)
                         .thenAcceptAsync(
                             comparison -> checkComparison(comparison, highestId, entries),
                             cluster.loop())
@@ -94,7 +114,7 @@ final class RenumberingGuard {
         .getHighestRequestId(log, clientId)
         .thenApplyAsync(
             highestId -> {
-              throw highestId != acknowledgedId && SequenceNumbers.precedesEpoch(highestId, epoch)
+              throw highestId != run.lastId() && SequenceNumbers.precedesEpoch(highestId, epoch)
                   ? Errors.UNKNOWN_SERVER_ERROR.exception(
                       "the batch may repeat stored records, and is refused: "
                           + refusal.getMessage())
@@ -117,8 +137,22 @@ final class RenumberingGuard {
     } else {
       return;
     }
+    backoffEndNanos = System.nanoTime() + REFUSAL_BACKOFF_NANOS;
     throw Errors.UNKNOWN_SERVER_ERROR.exception(
         "the batch may repeat records of an earlier epoch, up to requestId=" + highestId);
+  }
+
+  private CompletableFuture<Comparison> compareLastBatches(
+      long highestId, byte[] entries, long firstTimestampMs) {
+    if (highestId != run.lastId() || firstTimestampMs <= run.maxTimestampMs()) {
+      return compareBatches(highestId, entries, MAX_UNRESOLVED_BATCH_COUNT);
+    }
+    if (System.nanoTime() - backoffEndNanos < 0) {
+      // librdkafka does not count the retries after this code.
+      throw Errors.NOT_LEADER_OR_FOLLOWER.exception("the producer's epoch may still rise after a refusal");
+    }
+    return compareBatches(
+        SequenceNumbers.findPreviousId(run.firstId()), entries, MAX_UNRESOLVED_BATCH_COUNT - run.batchCount());
   }
 
   /** Walks back from {@code lastId}. A stored batch holds one or more whole Kafka batches. */
