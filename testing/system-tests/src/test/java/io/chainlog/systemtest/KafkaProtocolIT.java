@@ -401,10 +401,12 @@ final class KafkaProtocolIT {
 
     Errors result =
         Clusters.createWait("the end of the backoff")
-            .until(() -> produceValue(2, 0, "ping"), error -> error != Errors.NOT_LEADER_OR_FOLLOWER);
+            .until(
+                () -> produceValue(2, 0, "ping"), error -> error != Errors.NOT_LEADER_OR_FOLLOWER);
 
     assertThat(result).isEqualTo(Errors.NONE);
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(1));
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(1));
   }
 
   @Test

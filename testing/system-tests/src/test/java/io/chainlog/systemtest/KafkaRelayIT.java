@@ -34,12 +34,18 @@ final class KafkaRelayIT {
   void startCluster() throws IOException {
     cluster =
         LocalCluster.startCluster(
-            Clusters.createOptions(directory, 2, 1).setChainLength(1).setControllerCount(1).setServesKafka(true).build());
+            Clusters.createOptions(directory, 2, 1)
+                .setChainLength(1)
+                .setControllerCount(1)
+                .setServesKafka(true)
+                .build());
     member = Clusters.fetchWholeChain(cluster).getFirst();
     appendValues("kept");
     member.killProcess();
     Path file = member.getConfigurationFile();
-    Files.write(file, Files.readAllLines(file).stream().filter(line -> !line.startsWith("kafka-")).toList());
+    Files.write(
+        file,
+        Files.readAllLines(file).stream().filter(line -> !line.startsWith("kafka-")).toList());
     Clusters.copyDirectory(member.getDataDirectory(), directory.resolve("backup"));
     member.startProcess();
   }
@@ -111,7 +117,8 @@ final class KafkaRelayIT {
   private KafkaConsumer<String, String> createConsumer(String offsetReset) {
     var consumer =
         new KafkaConsumer<>(
-            Map.of("bootstrap.servers", cluster.getKafkaBootstrap(), "auto.offset.reset", offsetReset),
+            Map.of(
+                "bootstrap.servers", cluster.getKafkaBootstrap(), "auto.offset.reset", offsetReset),
             new StringDeserializer(),
             new StringDeserializer());
     consumer.assign(List.of(PARTITION));
@@ -119,7 +126,8 @@ final class KafkaRelayIT {
     return consumer;
   }
 
-  private static List<String> pollValuesUntil(KafkaConsumer<String, String> consumer, String lastValue) {
+  private static List<String> pollValuesUntil(
+      KafkaConsumer<String, String> consumer, String lastValue) {
     var values = new ArrayList<String>();
     Clusters.createWait("the record with value=" + lastValue)
         .pollInSameThread()

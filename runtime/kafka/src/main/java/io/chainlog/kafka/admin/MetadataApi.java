@@ -53,16 +53,24 @@ public final class MetadataApi {
               if (!isConfirmed) {
                 throw Errors.BROKER_NOT_AVAILABLE.exception();
               }
-              return exchange.getVersion() == KAFKA_JS_VERSION && exchange.getSoftware().mayBeKafkaJs()
+              return exchange.getVersion() == KAFKA_JS_VERSION
+                      && exchange.getSoftware().mayBeKafkaJs()
                   ? leaderSelector
                       .selectLeader(exchange.getClientId())
-                      .thenApply(selection -> createResponse(exchange, request, selection.view(), selection.leader()))
-                  : CompletableFuture.completedFuture(createResponse(exchange, request, view, /* singleLeader= */ null));
+                      .thenApply(
+                          selection ->
+                              createResponse(
+                                  exchange, request, selection.view(), selection.leader()))
+                  : CompletableFuture.completedFuture(
+                      createResponse(exchange, request, view, /* singleLeader= */ null));
             });
   }
 
   private static MetadataResponseData createResponse(
-      KafkaExchange exchange, MetadataRequestData request, ClusterView view, @Nullable Broker singleLeader) {
+      KafkaExchange exchange,
+      MetadataRequestData request,
+      ClusterView view,
+      @Nullable Broker singleLeader) {
     Broker localBroker = view.findLocalBroker();
     if (localBroker == null) {
       throw Errors.BROKER_NOT_AVAILABLE.exception();

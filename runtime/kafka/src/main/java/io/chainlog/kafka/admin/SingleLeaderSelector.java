@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * broker. With one leader, it repeats the whole call.
  *
  * <p>A change of that leader reorders concurrent calls, so it depends neither on the requested
- * topics nor on the answering node. It leads a log of the oldest replicated topic, unless it answers
- * no ping: the table keeps the head of a chain whose members are all down. The state is confined to
- * the gateway's loop.
+ * topics nor on the answering node. It leads a log of the oldest replicated topic, unless it
+ * answers no ping: the table keeps the head of a chain whose members are all down. The state is
+ * confined to the gateway's loop.
  */
 final class SingleLeaderSelector {
   /** Longer than a failover, so that a slow node is replaced by its chains before it is skipped. */
@@ -52,13 +52,16 @@ final class SingleLeaderSelector {
 
   private CompletableFuture<Selection> selectFromLatestView(
       String clientId, Map<Broker, CompletableFuture<Boolean>> requestProbes) {
-    return cluster.getView().thenComposeAsync(view -> selectFromView(view, clientId, requestProbes), cluster.loop());
+    return cluster
+        .getView()
+        .thenComposeAsync(view -> selectFromView(view, clientId, requestProbes), cluster.loop());
   }
 
   private CompletableFuture<Selection> selectFromView(
       ClusterView view, String clientId, Map<Broker, CompletableFuture<Boolean>> requestProbes) {
     for (Broker broker : rankBrokers(view, clientId)) {
-      CompletableFuture<Boolean> probe = requestProbes.computeIfAbsent(broker, _ -> probeBroker(view, broker));
+      CompletableFuture<Boolean> probe =
+          requestProbes.computeIfAbsent(broker, _ -> probeBroker(view, broker));
       if (!probe.isDone()) {
         return CompletableFuture.anyOf(probe, cluster.startTimer(VIEW_POLL_INTERVAL_MS))
             .thenCompose(_ -> selectFromLatestView(clientId, requestProbes));
@@ -100,7 +103,8 @@ final class SingleLeaderSelector {
       for (int index = 0; index < topic.logIds().size(); index++) {
         List<Broker> replicas = view.listReplicas(topic, index);
         if (!replicas.isEmpty()) {
-          candidates.add(new Candidate(replicas.size() == 1, topic.logIds().getFirst(), replicas.getFirst()));
+          candidates.add(
+              new Candidate(replicas.size() == 1, topic.logIds().getFirst(), replicas.getFirst()));
         }
       }
     }
@@ -109,7 +113,9 @@ final class SingleLeaderSelector {
             Comparator.comparing(Candidate::isSoleReplica)
                 .thenComparingInt(Candidate::firstLogId)
                 .thenComparing(
-                    candidate -> UUID.nameUUIDFromBytes((clientId + candidate.broker().id()).getBytes(UTF_8))))
+                    candidate ->
+                        UUID.nameUUIDFromBytes(
+                            (clientId + candidate.broker().id()).getBytes(UTF_8))))
         .map(Candidate::broker)
         .distinct()
         .toList();

@@ -165,7 +165,8 @@ public final class ClusterView {
   }
 
   public boolean isLocalMember(ChainConfiguration chain) {
-    return chain.members().stream().anyMatch(member -> member.identity().nodeId().equals(localNodeId));
+    return chain.members().stream()
+        .anyMatch(member -> member.identity().nodeId().equals(localNodeId));
   }
 
   public @Nullable ChainConfiguration findChain(LogName log) {

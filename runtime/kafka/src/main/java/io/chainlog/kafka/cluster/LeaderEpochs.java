@@ -27,7 +27,8 @@ public final class LeaderEpochs {
   public static int toLeaderEpoch(int logId, long chainEpoch) {
     long leaderEpoch = computeBase(logId) + chainEpoch;
     if (leaderEpoch > MAX_EXACT_EPOCH) {
-      leaderEpoch = MAX_EXACT_EPOCH + Math.ceilDiv(leaderEpoch - MAX_EXACT_EPOCH, MIN_HISTORY_EPOCH_GAP);
+      leaderEpoch =
+          MAX_EXACT_EPOCH + Math.ceilDiv(leaderEpoch - MAX_EXACT_EPOCH, MIN_HISTORY_EPOCH_GAP);
     }
     return leaderEpoch <= Integer.MAX_VALUE ? (int) leaderEpoch : NO_EPOCH;
   }
@@ -37,7 +38,9 @@ public final class LeaderEpochs {
     return clientEpoch > 0 ? clientEpoch : NO_EPOCH;
   }
 
-  /** Returns the last chain epoch of {@code leaderEpoch}. It is below 1 for that of an earlier log. */
+  /**
+   * Returns the last chain epoch of {@code leaderEpoch}. It is below 1 for that of an earlier log.
+   */
   public static long toChainEpoch(int logId, int leaderEpoch) {
     long sharedEpochCount = Math.max(0, leaderEpoch - MAX_EXACT_EPOCH);
     return leaderEpoch + sharedEpochCount * (MIN_HISTORY_EPOCH_GAP - 1) - computeBase(logId);

@@ -20,7 +20,8 @@ record EpochEndSearch(ChainlogClient client, String address, LogName log, long c
   CompletableFuture<Long> findEndOffset() {
     return client
         .getOffsetRangeFromMember(address, log)
-        .thenCompose(range -> searchRange(range.startOffset(), range.latestOffset(), range.latestOffset()));
+        .thenCompose(
+            range -> searchRange(range.startOffset(), range.latestOffset(), range.latestOffset()));
   }
 
   /** Returns {@code defaultOffset} if {@code [fromOffset, toOffset)} has no such entry. */
@@ -34,7 +35,10 @@ record EpochEndSearch(ChainlogClient client, String address, LogName log, long c
             entry ->
                 entry.isPresent() && entry.get().getEpoch() <= chainEpoch
                     ? searchRange(entry.get().getOffset() + 1, toOffset, defaultOffset)
-                    : searchRange(fromOffset, middleOffset, entry.map(LogEntry::getOffset).orElse(defaultOffset)));
+                    : searchRange(
+                        fromOffset,
+                        middleOffset,
+                        entry.map(LogEntry::getOffset).orElse(defaultOffset)));
   }
 
   /** Returns the first entry of {@code [fromOffset, toOffset)} that is not lost. */
@@ -48,7 +52,9 @@ record EpochEndSearch(ChainlogClient client, String address, LogName log, long c
         .exceptionallyCompose(
             failure ->
                 ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_LOST
-                    ? readFirstEntry(LostRangeMessage.parseNextOffset(String.valueOf(failure.getMessage())), toOffset)
+                    ? readFirstEntry(
+                        LostRangeMessage.parseNextOffset(String.valueOf(failure.getMessage())),
+                        toOffset)
                     : CompletableFuture.failedFuture(failure));
   }
 }

@@ -82,7 +82,9 @@ public final class LeaderEpochApi {
             ? queryLocalHistory(view, log, chain, chainEpoch)
             : searchRemoteEntries(view, log, chain, chainEpoch))
         .thenApply(
-            new EpochEndOffset().setLeaderEpoch(chainEpoch < 1 ? leaderEpoch : request.leaderEpoch())::setEndOffset);
+            new EpochEndOffset()
+                    .setLeaderEpoch(chainEpoch < 1 ? leaderEpoch : request.leaderEpoch())
+                ::setEndOffset);
   }
 
   private CompletableFuture<Long> queryLocalHistory(

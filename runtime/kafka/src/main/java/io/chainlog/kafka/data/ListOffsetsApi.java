@@ -68,7 +68,11 @@ public final class ListOffsetsApi {
     exchange.checkFirstMention(log);
     ChainlogClient client = cluster.getClient();
     if (timestampMs == LATEST || timestampMs == EARLIEST) {
-      return findBound(log, topic.logIds().get(log.index()), exchange.getView().findLocalSource(topic, log.index()), request);
+      return findBound(
+          log,
+          topic.logIds().get(log.index()),
+          exchange.getView().findLocalSource(topic, log.index()),
+          request);
     }
     if (timestampMs < 0) {
       throw Errors.UNSUPPORTED_VERSION.exception();
@@ -111,12 +115,13 @@ public final class ListOffsetsApi {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** As in a {@link PartitionFetch}, the answer has the request's leader epoch if that still holds. */
+  /**
+   * As in a {@link PartitionFetch}, the answer has the request's leader epoch if that still holds.
+   */
   private CompletableFuture<ListOffsetsPartitionResponse> findBound(
       LogName log, int logId, @Nullable String localAddress, ListOffsetsPartition request) {
     ChainlogClient client = cluster.getClient();
-    int leaderEpoch =
-        LeaderEpochs.normalizeEpoch(request.currentLeaderEpoch());
+    int leaderEpoch = LeaderEpochs.normalizeEpoch(request.currentLeaderEpoch());
     return (localAddress == null
             ? client.getOffsetRange(log)
             : client.getOffsetRangeFromMember(localAddress, log))

@@ -223,17 +223,25 @@ public final class ProduceApi {
           return entries;
         };
     if (header.hasProducerId()) {
-      var fields = new ProducerStream.BatchHeader(header.producerEpoch(), header.baseSequence(), header.baseTimestamp(), header.maxTimestamp());
+      var fields =
+          new ProducerStream.BatchHeader(
+              header.producerEpoch(),
+              header.baseSequence(),
+              header.baseTimestamp(),
+              header.maxTimestamp());
       return stream
           .getOrder()
-          .submitBatch(
-              header, isOldest -> stream.convertAndAppend(fields, converter, isOldest));
+          .submitBatch(header, isOldest -> stream.convertAndAppend(fields, converter, isOldest));
     }
     byte[] entries = converter.get();
     // A failure leaves a gap in the sequences that the gateway chose, so it starts a new stream.
     return stream
         .appendBatch(
-            new ProducerStream.BatchHeader((short) 0, stream.allocateSequences(header.countOrNull()), header.baseTimestamp(), header.maxTimestamp()),
+            new ProducerStream.BatchHeader(
+                (short) 0,
+                stream.allocateSequences(header.countOrNull()),
+                header.baseTimestamp(),
+                header.maxTimestamp()),
             entries,
             /* isOldest= */ false)
         .exceptionallyComposeAsync(

@@ -108,7 +108,8 @@ final class ProducerStream {
     lastResult =
         highestRequestId.thenCompose(
             highestId -> {
-              long requestId = SequenceNumbers.computeRequestId(epoch, header.sequence(), highestId);
+              long requestId =
+                  SequenceNumbers.computeRequestId(epoch, header.sequence(), highestId);
               long previousId =
                   isOldest ? Request.NO_REQUEST_ID : SequenceNumbers.findPreviousId(requestId);
               boolean mayRepeatRecords =

@@ -36,7 +36,8 @@ final class RenumberingGuard {
 
   /** Consecutive batches that this connection has stored, and their highest producer timestamp. */
   private record AcknowledgedRun(long firstId, long lastId, int batchCount, long maxTimestampMs) {
-    static final AcknowledgedRun EMPTY = new AcknowledgedRun(0, Request.NO_REQUEST_ID, 0, Long.MIN_VALUE);
+    static final AcknowledgedRun EMPTY =
+        new AcknowledgedRun(0, Request.NO_REQUEST_ID, 0, Long.MIN_VALUE);
   }
 
   /**
@@ -149,10 +150,13 @@ final class RenumberingGuard {
     }
     if (System.nanoTime() - backoffEndNanos < 0) {
       // librdkafka does not count the retries after this code.
-      throw Errors.NOT_LEADER_OR_FOLLOWER.exception("the producer's epoch may still rise after a refusal");
+      throw Errors.NOT_LEADER_OR_FOLLOWER.exception(
+          "the producer's epoch may still rise after a refusal");
     }
     return compareBatches(
-        SequenceNumbers.findPreviousId(run.firstId()), entries, MAX_UNRESOLVED_BATCH_COUNT - run.batchCount());
+        SequenceNumbers.findPreviousId(run.firstId()),
+        entries,
+        MAX_UNRESOLVED_BATCH_COUNT - run.batchCount());
   }
 
   /** Walks back from {@code lastId}. A stored batch holds one or more whole Kafka batches. */

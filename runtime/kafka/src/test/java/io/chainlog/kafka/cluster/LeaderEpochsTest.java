@@ -27,6 +27,7 @@ class LeaderEpochsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 16_383})
   void sharesNoLeaderEpochWhereALossSkipsNoEpochs(int logId) {
-    assertThat((long) toLeaderEpoch(logId, LARGE_EPOCH + 1) - toLeaderEpoch(logId, 1)).isEqualTo(LARGE_EPOCH);
+    assertThat((long) toLeaderEpoch(logId, LARGE_EPOCH + 1) - toLeaderEpoch(logId, 1))
+        .isEqualTo(LARGE_EPOCH);
   }
 }
