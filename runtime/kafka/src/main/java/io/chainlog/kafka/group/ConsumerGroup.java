@@ -69,6 +69,7 @@ final class ConsumerGroup {
   private final LongSupplier clockMs;
   private final long joinDelayMs;
   private final ConsumedTopics consumedTopics;
+  private final StaticMemberIds staticMemberIds;
   private final SequencedMap<String, GroupMember> members = new LinkedHashMap<>();
 
   /** The deadline of each member id that was issued and has not joined yet. */
@@ -100,6 +101,7 @@ final class ConsumerGroup {
           stored.memberId(), GroupMember.restoreMember(stored, protocolName, clockMs.getAsLong()));
     }
     state = members.isEmpty() ? State.EMPTY : State.STABLE;
+    staticMemberIds = new StaticMemberIds(snapshot);
     consumedTopics = new ConsumedTopics(snapshot.firstTopicIds());
     consumedTopics.recordAssignments(members.values());
   }
@@ -144,9 +146,9 @@ final class ConsumerGroup {
     GroupMember replaced = null;
     if (memberId.isEmpty()) {
       memberId =
-          Objects.requireNonNullElse(identity.instanceId(), identity.clientId())
-              + "-"
-              + UUID.randomUUID();
+          identity.instanceId() == null
+              ? identity.clientId() + "-" + UUID.randomUUID()
+              : staticMemberIds.issueId(identity.instanceId());
       if (identity.instanceId() == null && requiresMemberId) {
         issuedMemberIds.put(memberId, clockMs.getAsLong() + request.sessionTimeoutMs());
         return CompletableFuture.completedFuture(
@@ -303,7 +305,8 @@ final class ConsumerGroup {
       throw Errors.UNKNOWN_MEMBER_ID.exception();
     }
     if (!member.memberId.equals(memberId)) {
-      throw Errors.FENCED_INSTANCE_ID.exception();
+      // Only a replaced process must stop. A successor whose id was never stored joins again.
+      throw (StaticMemberIds.isIssuedAfter(memberId, member.memberId) ? Errors.UNKNOWN_MEMBER_ID : Errors.FENCED_INSTANCE_ID).exception();
     }
     return member;
   }

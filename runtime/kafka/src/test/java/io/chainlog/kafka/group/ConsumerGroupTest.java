@@ -140,6 +140,34 @@ class ConsumerGroupTest {
   }
 
   @Test
+  void letsAStaticMemberJoinAgainIfItsIdWasNeverStored() {
+    createStableGroup("instance-1");
+    topics = List.of("parcels", "invoices");
+    String unstoredId = joinGroup("", "instance-1").resultNow().memberId();
+
+    group = loadGroup();
+
+    assertRefusal(() -> group.checkCommit(unstoredId, "instance-1", 2), Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
+  void fencesARemovedStaticMemberWhoseSuccessorJoinedAtAnotherCoordinator() {
+    String removedId = createStableGroup("instance-1").memberId();
+    var restart = joinGroup("", "instance-1");
+    completeWrites();
+    advanceClock(SESSION_TIMEOUT_MS);
+    completeWrites();
+    group = loadGroup();
+    int generation = createStableGroup("instance-1").generationId();
+
+    group = loadGroup();
+
+    for (String memberId : List.of(removedId, restart.resultNow().memberId())) {
+      assertRefusal(() -> group.checkCommit(memberId, "instance-1", generation), Errors.FENCED_INSTANCE_ID);
+    }
+  }
+
+  @Test
   void rebalancesWhenAStaticMemberRestartsWithAnotherSubscription() {
     JoinGroupResponseData first = createStableGroup("instance-1");
     topics = List.of("parcels", "invoices");

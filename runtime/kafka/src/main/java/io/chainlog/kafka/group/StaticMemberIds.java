@@ -1,0 +1,39 @@
+package io.chainlog.kafka.group;
+
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Issues the ids of a group's static members, each with a higher sequence than all stored ones. A
+ * member learns its id before that is stored, so the next load may know only its predecessor's.
+ */
+final class StaticMemberIds {
+  private static final Pattern SEQUENCE_SUFFIX = Pattern.compile("_(\\d{1,18})$");
+
+  /** Keeps sequences above those of removed members, which no snapshot has. */
+  private static final long SEQUENCES_PER_GENERATION = 1_000_000;
+
+  private long lastSequence;
+
+  StaticMemberIds(GroupSnapshot snapshot) {
+    lastSequence =
+        snapshot.members().stream()
+            .mapToLong(member -> parseSequence(member.memberId()))
+            .reduce(snapshot.generation() * SEQUENCES_PER_GENERATION, Math::max);
+  }
+
+  String issueId(String instanceId) {
+    return instanceId + "-" + UUID.randomUUID() + "_" + ++lastSequence;
+  }
+
+  static boolean isIssuedAfter(String memberId, String otherMemberId) {
+    return parseSequence(memberId) > parseSequence(otherMemberId);
+  }
+
+  /** Returns 0 for the id of a dynamic member or an earlier release. */
+  private static long parseSequence(String memberId) {
+    Matcher suffix = SEQUENCE_SUFFIX.matcher(memberId);
+    return suffix.find() ? Long.parseLong(suffix.group(1)) : 0;
+  }
+}
