@@ -103,7 +103,10 @@ final class KafkaRelayIT {
             () -> {
               // A read makes the member notice a damaged entry.
               var _ = cli.runCommand("read --log 0 --timeout 1s");
-              cli.runCommand("log accept-data-loss --log 0 --yes " + option).assertSuccess();
+              String command = "log accept-data-loss --log 0 " + option;
+              long revision =
+                  cli.runCommand(command + " --json").parseJson().get("revision").asLong();
+              cli.runCommand(command + " --yes --revision " + revision).assertSuccess();
             });
   }
 
