@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.UUID;
@@ -306,7 +305,10 @@ final class ConsumerGroup {
     }
     if (!member.memberId.equals(memberId)) {
       // Only a replaced process must stop. A successor whose id was never stored joins again.
-      throw (StaticMemberIds.isIssuedAfter(memberId, member.memberId) ? Errors.UNKNOWN_MEMBER_ID : Errors.FENCED_INSTANCE_ID).exception();
+      throw (StaticMemberIds.isIssuedAfter(memberId, member.memberId)
+              ? Errors.UNKNOWN_MEMBER_ID
+              : Errors.FENCED_INSTANCE_ID)
+          .exception();
     }
     return member;
   }

@@ -163,7 +163,8 @@ class ConsumerGroupTest {
     group = loadGroup();
 
     for (String memberId : List.of(removedId, restart.resultNow().memberId())) {
-      assertRefusal(() -> group.checkCommit(memberId, "instance-1", generation), Errors.FENCED_INSTANCE_ID);
+      assertRefusal(
+          () -> group.checkCommit(memberId, "instance-1", generation), Errors.FENCED_INSTANCE_ID);
     }
   }
 
