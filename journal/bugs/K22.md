@@ -18,6 +18,14 @@
 - **Attempt:** Two changes against the first loop. A reconnect storm lasted for as long as many clients were late, up to 60 s. A head told its followers that it
   held appends, and then counted as unreachable only after 30 s. Both scenario tests below passed with them. On real processes, in two pairs of runs, handovers for
   overload fell from 9 and 8 to 3 and 1, but those for unreachability rose from 2 and 13 to 5 and 18. Goodput was no better, with 394,000 unfinished appends
-  against 345,000 in the second pair, so the changes were not kept. The other two loops were not attempted.
+  against 345,000 in the second pair, so the changes were not kept.
+- **Second attempt:** Against the other two loops, in the client. Reports and pings backed off to 8 s, and a doubled silence timeout lasted for 30 s. Each version ran three times on an otherwise idle
+  32-core machine, beside three such runs at other rates. The ranges overlap, so this was not kept either. Two runs exceeded a limit of 200 s and gave no report.
+
+  | Offered/s | Acknowledged/s in the last 25 s, before | With the changes |
+  | --- | --- | --- |
+  | 9,000 | 7,186; 8,435; no report | 5,556; 5,781; 8,020 |
+  | 13,000 | 769; 5,760; 8,097 | 3,682; 8,236; no report |
+
 - **Test:** Expected to fail: `DetectionScenarioTest.keepsHeadUntilTheBacklogOfAReconnectStormHasDrained` and `keepsHeadThatLooksUpTheResentAppendsOfAReconnectStorm`
   for the first loop, and `ReconnectStormTest.backsOffItsOtherRequestsWhileABacklogLasts` for the second.

@@ -14,3 +14,6 @@
   Three tests in `SlowLinkScenarioTest` are expected to fail.
 - **Failed attempt:** Nodes exchanged their saturated links. If those had no node in common, all progress counted, and otherwise none after 3 s. On saturated links of 25 Mbit/s, epochs fell from 17 to 2 in 40 s,
   and 1 MB committed at 1 Mbit/s. But saturation does not show that other links are slow too, so slow members stayed; see t18-2. It was undone. Interleaving the logs' frames was not attempted.
+- **Second failed attempt:** It aimed at batches below 256 KiB/s, with evidence that one slow member cannot produce. If an epoch change had discarded a batch, and its offset was still uncommitted 3 s later,
+  the member counted progress at any rate. On 3 to 5 real nodes at 0.8 or 1 Mbit/s, 1 MB committed within 100 s in 6 of 8 runs, both with and without it. The scenario test still failed in 10 of 10 seeds.
+  In its trace, each epoch queues another copy of the batch, so all links are blocked before the first copy arrives. A fix must also withdraw queued frames, which needs batches that are sent in parts.

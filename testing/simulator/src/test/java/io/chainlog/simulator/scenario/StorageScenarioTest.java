@@ -38,6 +38,25 @@ class StorageScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void findsNoDamageAfterPowerLossAtTheSwitchToANewDataFile() {
+    startChain(2);
+    List<String> initialFiles = nodeA.getDirectory().listFiles();
+    for (int index = 0; index < 1_000; index++) {
+      loop.schedule(EventLoop.convertMillis(index), () -> sendAppend(nodeA, createRequestId()));
+    }
+    waitUntil(
+        "A has created a data file",
+        () -> nodeA.getDirectory().listFiles().stream().anyMatch(name -> name.endsWith(".stream.data") && !initialFiles.contains(name)));
+
+    isolateFromServers(nodeA);
+    nodeA.rollBackDisk(nodeA.getDirectory().copySyncedState());
+    nodeA.startProcess();
+
+    assertThat(getReplica(nodeA).hasDamagedSuffix()).as("hasDamagedSuffix").isFalse();
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void repairsAnotherDamagedEntryOnEachMember() throws IOException {
     startChain(3);
     appendPastCache();
