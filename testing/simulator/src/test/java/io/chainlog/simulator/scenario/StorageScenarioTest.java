@@ -46,7 +46,9 @@ class StorageScenarioTest extends Scenario {
     }
     waitUntil(
         "A has created a data file",
-        () -> nodeA.getDirectory().listFiles().stream().anyMatch(name -> name.endsWith(".stream.data") && !initialFiles.contains(name)));
+        () ->
+            nodeA.getDirectory().listFiles().stream()
+                .anyMatch(name -> name.endsWith(".stream.data") && !initialFiles.contains(name)));
 
     isolateFromServers(nodeA);
     nodeA.rollBackDisk(nodeA.getDirectory().copySyncedState());
