@@ -105,7 +105,7 @@ public final class DiskQueue implements Closeable {
           "the queue chooses the request id, got requestId=" + entry.requestId());
     }
     synchronized (requestIds) {
-      return storeEvent(requestIds.assignRequestId(entry));
+      return storeEvent(requestIds.assignRequestId(entry), /* isRepeated= */ false);
     }
   }
 
@@ -134,10 +134,9 @@ public final class DiskQueue implements Closeable {
     // The lock keeps a second refusal from being saved before the first one is deleted.
     synchronized (undeliverable) {
       long requestId =
-          storeEvent(
-              event.errorCode().isRequestIdRetired()
-                  ? RequestIdBlock.assignAlternateId(entry)
-                  : entry);
+          event.errorCode().isRequestIdRetired()
+              ? storeEvent(RequestIdBlock.assignAlternateId(entry), /* isRepeated= */ false)
+              : storeEvent(entry, /* isRepeated= */ true);
       undeliverable.deleteEvent(original.requestId());
       return requestId;
     }
@@ -165,9 +164,9 @@ public final class DiskQueue implements Closeable {
     journal.close();
   }
 
-  private long storeEvent(NewEntry entry) throws IOException {
+  private long storeEvent(NewEntry entry, boolean isRepeated) throws IOException {
     sender.checkRunning();
-    journal.appendEvent(entry);
+    journal.appendEvent(entry, isRepeated);
     sender.signalChange();
     return entry.requestId();
   }

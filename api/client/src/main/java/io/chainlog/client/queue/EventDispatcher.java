@@ -31,6 +31,7 @@ final class EventDispatcher {
   private record SenderKey(LogName log, TopicLayout layout) {}
 
   private final EventJournal journal;
+  private final RefusedEvents refusedEvents;
   private final ChainlogClient client;
   private final Runnable changeSignal;
   private final TopicBindings bindings;
@@ -42,8 +43,9 @@ final class EventDispatcher {
   private EventJournal.Chunk lastChunk = new EventJournal.Chunk(0, 0, List.of());
 
   EventDispatcher(
-      EventJournal journal, TopicBindings bindings, ChainlogClient client, Runnable changeSignal) {
+      EventJournal journal, RefusedEvents refusedEvents, TopicBindings bindings, ChainlogClient client, Runnable changeSignal) {
     this.journal = journal;
+    this.refusedEvents = refusedEvents;
     this.bindings = bindings;
     this.client = client;
     this.changeSignal = changeSignal;
@@ -63,6 +65,8 @@ final class EventDispatcher {
     for (QueuedTopic topic : topics.values()) {
       finishedPosition = Math.min(finishedPosition, topic.getUnresolvedPosition());
     }
+    limitDelay(refusedEvents.retrySaves(this::hasResult));
+    finishedPosition = Math.min(finishedPosition, refusedEvents.getUnsavedPosition());
     if (finishedPosition > journal.getFinishedPosition()) {
       long position = finishedPosition;
       runStep(() -> journal.recordProgress(position));
@@ -74,7 +78,7 @@ final class EventDispatcher {
 
   /** Returns a disk failure of the last {@link #advanceState}, or null. */
   @Nullable IOException getFailure() {
-    return failure;
+    return failure != null ? failure : refusedEvents.getFailure();
   }
 
   /** A failed step is repeated later. The others continue, because they may free its space. */
@@ -132,6 +136,10 @@ final class EventDispatcher {
   }
 
   private boolean isFinished(QueuedEvent event) {
+    return hasResult(event) && !event.isUnsavedRefusal();
+  }
+
+  private boolean hasResult(QueuedEvent event) {
     LogSender sender = senders.get(findSenderKey(event));
     return event.position() < journal.getFinishedPosition()
         || (sender != null && event.position() < sender.getFinishedPosition());
@@ -183,7 +191,7 @@ final class EventDispatcher {
         continue;
       }
       if (sender.getWindowBytes() < maxWindowBytes) {
-        sender.addEvent(event, event.position() < journal.getOpenPosition());
+        sender.addEvent(event, journal.mayHaveBeenSent(event));
       } else {
         sender.advanceReadPosition(event.position());
         fullSenders.add(sender);

@@ -1,5 +1,8 @@
 package io.chainlog.client.queue;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.HashMap;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.NewEntry;
 import io.chainlog.platform.DurableFiles;
@@ -52,6 +55,8 @@ final class EventJournal implements Closeable {
     void handleBytes(long position, byte[] bytes) throws IOException;
   }
 
+  private record RecordLocation(int byteIndex, int checksum) {}
+
   private static final class Segment {
     long byteCount;
     long finishedBytes;
@@ -70,7 +75,11 @@ final class EventJournal implements Closeable {
   /** By base position. */
   private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
 
+  /** By position, the records of the segment that was marked last, until a segment is replaced. */
+  private final Map<Long, RecordLocation> recordLocations = new HashMap<>();
+
   private final AtomicLong pendingBytes = new AtomicLong();
+  private final Set<Long> repeatedPositions = ConcurrentHashMap.newKeySet();
   private FileOutputStream activeSegment;
   private boolean hasWriteFailed;
 
@@ -144,8 +153,13 @@ final class EventJournal implements Closeable {
     return pendingBytes.get();
   }
 
-  /** Returns once the event is synced. */
-  synchronized void appendEvent(NewEntry entry) throws IOException {
+  /** Returns whether the event's request id may have been sent before this process read it. */
+  boolean mayHaveBeenSent(QueuedEvent event) {
+    return event.position() < openPosition || repeatedPositions.contains(event.position());
+  }
+
+  /** Returns once the event is synced. {@code isRepeated} says that its request id is not new. */
+  synchronized void appendEvent(NewEntry entry, boolean isRepeated) throws IOException {
     if (hasWriteFailed) {
       throw new IOException("queue directory=" + directory + " must be reopened after a failure");
     }
@@ -169,6 +183,9 @@ final class EventJournal implements Closeable {
     hasWriteFailed = false;
     getSegment(position).byteCount += record.length;
     pendingBytes.addAndGet(record.length);
+    if (isRepeated) {
+      repeatedPositions.add(position);
+    }
     endPosition = position + record.length;
   }
 
@@ -215,8 +232,32 @@ final class EventJournal implements Closeable {
     return new Chunk(chunkStart, chunkEnd, events);
   }
 
+  /**
+   * Overwrites the checksum of the event's record. Only the first mark is synced, because losing
+   * the second only saves the event again.
+   */
+  void markEvent(QueuedEvent event, RefusalMark mark) throws IOException {
+    long base = findBase(event.position());
+    if (!recordLocations.containsKey(event.position())) {
+      locateRecords(base);
+    }
+    RecordLocation location = recordLocations.get(event.position());
+    if (location == null) {
+      return; // No process sends a record that has been damaged since it was read.
+    }
+    reserve.runWrite(
+        () ->
+            directory.overwriteChecksum(
+                base, location.byteIndex(), location.checksum() ^ mark.encodeMark(), !mark.isSaved()));
+  }
+
+  boolean isInNewestSegment(long position) {
+    return position >= segments.lastKey();
+  }
+
   /** Releases the space of an event that has its final result. */
   void finishEvent(QueuedEvent event) {
+    repeatedPositions.remove(event.position());
     Segment segment = getSegment(event.position());
     long byteCount = Math.min(event.byteCount(), segment.byteCount - segment.finishedBytes);
     segment.finishedBytes += byteCount;
@@ -257,10 +298,6 @@ final class EventJournal implements Closeable {
     }
     long base = selectedBase.get();
     long nextBase = Objects.requireNonNull(segments.higherKey(base));
-    if (nextBase > compactedPosition) {
-      reserve.runWrite(() -> directory.writeCompactedPosition(nextBase));
-      compactedPosition = nextBase;
-    }
     byte[] bytes = directory.readSegment(base, 0, nextBase - base);
     var retained = new ByteArrayOutputStream();
     decodeEvents(
@@ -273,8 +310,14 @@ final class EventJournal implements Closeable {
             retained.write(bytes, index, event.byteCount());
           }
         });
+    try {
+      raiseCompactedPosition(nextBase);
+    } catch (IOException e) {
+      // It is repeated below, because the replacement may be the only way to free space for it.
+    }
     replaceSegment(base, retained.toByteArray());
     finishedPosition = Math.max(getFinishedPosition(), segments.firstKey());
+    raiseCompactedPosition(nextBase);
     return true;
   }
 
@@ -293,9 +336,33 @@ final class EventJournal implements Closeable {
     return Objects.requireNonNull(segments.floorEntry(position)).getValue();
   }
 
+  private void locateRecords(long base) throws IOException {
+    long limitPosition = endPosition;
+    byte[] bytes = directory.readSegment(base, 0, limitPosition - base);
+    recordLocations.clear();
+    decodeEvents(
+        bytes,
+        base,
+        limitPosition,
+        (position, damagedBytes) -> {},
+        (event, index) -> {
+          ByteBuffer record = ByteBuffer.wrap(bytes).slice(index, event.byteCount());
+          recordLocations.put(
+              event.position(), new RecordLocation(index, QueuedEvent.computeChecksum(record)));
+        });
+  }
+
+  private void raiseCompactedPosition(long position) throws IOException {
+    if (position > compactedPosition) {
+      reserve.runWrite(() -> directory.writeCompactedPosition(position));
+      compactedPosition = position;
+    }
+  }
+
   /** Replaces a segment by its unfinished records, or deletes it if there are none. */
   private void replaceSegment(long base, byte[] records) throws IOException {
     Segment segment = getSegment(base);
+    recordLocations.clear();
     if (records.length == 0) {
       Files.delete(directory.getSegmentPath(base));
       segments.remove(base);

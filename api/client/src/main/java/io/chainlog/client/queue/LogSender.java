@@ -65,6 +65,9 @@ final class LogSender {
   /** This log's events before this position are in the window or finished. */
   private long readPosition;
 
+  /** Restarts at 1 after an undeliverable event, which makes all sent successors fail. */
+  private long maxSentCount = Integer.MAX_VALUE;
+
   private long windowBytes;
   private boolean isTopicMissing;
 
@@ -119,6 +122,9 @@ final class LogSender {
   void refuseEvents(ResultHandler handler) throws IOException {
     finishEvents(handler);
     while (sentSlots.isEmpty() && !unsentSlots.isEmpty()) {
+      if (finishMarkedEvent(handler)) {
+        continue;
+      }
       NewEntry entry = unsentSlots.element().event.entry();
       var cause =
           new ChainlogException(
@@ -136,14 +142,28 @@ final class LogSender {
     if (delayNanos > 0) {
       return delayNanos;
     }
-    while (!unsentSlots.isEmpty() && submitEvent(unsentSlots.element())) {
-      sentSlots.add(unsentSlots.remove());
+    while (!unsentSlots.isEmpty()) {
+      if (submitEvent(unsentSlots.element())) {
+        sentSlots.add(unsentSlots.remove());
+      } else if (!finishMarkedEvent(handler)) {
+        break;
+      }
     }
     return Long.MAX_VALUE;
   }
 
+  /** Reports an earlier process's refusal again if it is next in order, and returns if it did. */
+  private boolean finishMarkedEvent(ResultHandler handler) throws IOException {
+    QueuedEvent event = unsentSlots.element().event;
+    if (event.mark() == null || !sentSlots.isEmpty()) {
+      return false;
+    }
+    finishEvent(unsentSlots, event.mark().createResult(event), handler);
+    return true;
+  }
+
   private synchronized boolean submitEvent(Slot slot) {
-    if (hasFailure) {
+    if (hasFailure || slot.event.mark() != null || sentSlots.size() >= maxSentCount) {
       return false;
     }
     slot.result = null;
@@ -162,6 +182,7 @@ final class LogSender {
     while (!sentSlots.isEmpty() && (result = sentSlots.element().result) != null) {
       if (result.isAcknowledged()) {
         retryTimer.resetBackoff();
+        maxSentCount++;
         finishEvent(sentSlots, result, handler);
       } else if (takeBackSentEvents()) {
         handleFailure(unsentSlots.element(), result, handler);
@@ -193,11 +214,12 @@ final class LogSender {
     if (code == ErrorCode.REQUEST_ID_REUSED || (code.isRequestIdRetired() && !slot.mayBeStored)) {
       NewEntry entry = RequestIdBlock.assignAlternateId(slot.event.entry());
       LOGGER.warn("{}; retrying with requestId={}", result, entry.requestId());
-      slot.event = new QueuedEvent(slot.event.position(), slot.event.byteCount(), entry);
+      slot.event = new QueuedEvent(slot.event.position(), slot.event.byteCount(), entry, null);
       // An earlier process may have met the same refusal, so mayBeStored stays as it is.
       retryTimer.startBackoff();
     } else if (UNDELIVERABLE_CODES.contains(code)) {
-      // If the event cannot be kept, it is sent again after this backoff.
+      maxSentCount = 1;
+      // If the event cannot be marked, it is sent again after this backoff.
       retryTimer.startBackoff();
       finishEvent(unsentSlots, result, handler);
       retryTimer.resetBackoff();

@@ -86,6 +86,18 @@ final class QueueDirectory implements Closeable {
     }
   }
 
+  void overwriteChecksum(long base, int byteIndex, int checksum, boolean isSynced)
+      throws IOException {
+    try (var file = new RandomAccessFile(getSegmentPath(base).toFile(), "rw")) {
+      file.seek(byteIndex);
+      // On Java 17, writeInt makes four system calls, between which the process could die.
+      file.write(ByteBuffer.allocate(Integer.BYTES).putInt(checksum).array());
+      if (isSynced) {
+        file.getFD().sync();
+      }
+    }
+  }
+
   long readProgress() throws IOException {
     return readPosition(path.resolve("progress"));
   }

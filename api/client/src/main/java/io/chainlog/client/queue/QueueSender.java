@@ -22,7 +22,7 @@ final class QueueSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueueSender.class);
 
   private final EventJournal journal;
-  private final UndeliverableStore undeliverable;
+  private final RefusedEvents refusedEvents;
   private final TopicBindings bindings;
   private final ChainlogClient client;
   private final Consumer<AppendResult> listener;
@@ -40,7 +40,7 @@ final class QueueSender {
       ChainlogClient client,
       Consumer<AppendResult> listener) {
     this.journal = journal;
-    this.undeliverable = undeliverable;
+    refusedEvents = new RefusedEvents(journal, undeliverable);
     this.bindings = bindings;
     this.client = client;
     this.listener = listener;
@@ -110,7 +110,7 @@ final class QueueSender {
   }
 
   private void sendUntilStopped() {
-    var dispatcher = new EventDispatcher(journal, bindings, client, this::signalChange);
+    var dispatcher = new EventDispatcher(journal, refusedEvents, bindings, client, this::signalChange);
     try {
       while (stopCause == null) {
         changes.drainPermits();
@@ -146,14 +146,11 @@ final class QueueSender {
   }
 
   private void finishEvent(QueuedEvent event, AppendResult result) throws IOException {
-    ErrorCode errorCode = result.errorCode();
-    if (errorCode != null) {
-      Path file =
-          undeliverable.saveEvent(
-              new UndeliverableEvent(event.entry(), errorCode, result.message()));
-      LOGGER.error("{}; the event is kept in {}", result, file);
+    if (result.isAcknowledged()) {
+      journal.finishEvent(event);
+    } else {
+      refusedEvents.addEvent(event, result);
     }
-    journal.finishEvent(event);
     try {
       listener.accept(result);
     } catch (Throwable e) {

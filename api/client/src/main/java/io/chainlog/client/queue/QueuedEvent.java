@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * was first written. Storing it lets a reader find the next record after damage.
  *
  * <pre>
- *  0  u32 CRC32C of all later bytes
+ *  0  u32 CRC32C of all later bytes, XORed with the {@link RefusalMark} if there is one
  *  4  i64 position
  * 12  i32 byte count of the record
  * 16  u8  flags: 1 if the destination is a key, 2 if the body is an entry, 4 if the
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * The body is an {@link EntryFormat} entry. In a record of release 1.0.0 it is the payload, and the
  * position is the request id.
  */
-record QueuedEvent(long position, int byteCount, NewEntry entry) {
+record QueuedEvent(long position, int byteCount, NewEntry entry, @Nullable RefusalMark mark) {
   private static final int POSITION_INDEX = 4;
   private static final int BYTE_COUNT_INDEX = 12;
   private static final int HEADER_BYTES = 26;
@@ -88,7 +88,9 @@ record QueuedEvent(long position, int byteCount, NewEntry entry) {
       return null;
     }
     ByteBuffer record = bytes.slice(0, byteCount);
-    if (record.getInt(0) != computeChecksum(record)) {
+    int markBits = record.getInt(0) ^ computeChecksum(record);
+    RefusalMark mark = markBits == 0 ? null : RefusalMark.decodeMark(markBits);
+    if (markBits != 0 && mark == null) {
       return null;
     }
     record.position(BYTE_COUNT_INDEX + Integer.BYTES);
@@ -128,7 +130,7 @@ record QueuedEvent(long position, int byteCount, NewEntry entry) {
                 topic, selector, routingKey == null ? extension.key() : routingKey)
             : new LogName(topic, (int) selector);
     return new QueuedEvent(
-        position, byteCount, new NewEntry(destination, payload, requestId, extension));
+        position, byteCount, new NewEntry(destination, payload, requestId, extension), mark);
   }
 
   /** Returns the destination's key if it is not the stored one, else null. */
@@ -143,7 +145,11 @@ record QueuedEvent(long position, int byteCount, NewEntry entry) {
     return position + byteCount;
   }
 
-  private static int computeChecksum(ByteBuffer record) {
+  boolean isUnsavedRefusal() {
+    return mark != null && !mark.isSaved();
+  }
+
+  static int computeChecksum(ByteBuffer record) {
     var checksum = new CRC32C();
     checksum.update(record.slice(POSITION_INDEX, record.limit() - POSITION_INDEX));
     return (int) checksum.getValue();

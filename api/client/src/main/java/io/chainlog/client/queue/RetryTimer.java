@@ -20,6 +20,7 @@ final class RetryTimer {
 
   void resetBackoff() {
     nextDelayMs = BASE_DELAY_MS;
+    deadlineNanos = System.nanoTime();
   }
 
   /** Returns a value of 0 or less once the delay has passed. */

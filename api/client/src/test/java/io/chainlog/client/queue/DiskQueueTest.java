@@ -403,28 +403,118 @@ class DiskQueueTest {
     assertThat(server.getPayloads()).containsExactly("a", "b");
   }
 
-  @Test
-  @ExpectedFailure(bug = "client-4", message = "the events after the undeliverable one")
-  void sendsLaterEventsWhileAnUndeliverableOneCannotBeWritten() throws Exception {
-    Files.createFile(directory.resolve("undeliverable"));
+  private void refuseLargeEvents(ErrorCode code) {
     server.changeCluster(
         fake ->
             fake.script =
                 request ->
                     request instanceof Request.Append append && append.entry().length > 1000
-                        ? refuseRequest(request, ErrorCode.PAYLOAD_TOO_LARGE)
+                        ? refuseRequest(request, code)
                         : null);
+  }
+
+  private void waitForResultCount(int resultCount) throws InterruptedException {
+    while (results.size() < resultCount) {
+      Thread.sleep(10);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsLaterEventsWhileAnUndeliverableOneCannotBeWritten(boolean isReopened) throws Exception {
+    Files.createFile(directory.resolve("undeliverable"));
+    refuseLargeEvents(ErrorCode.PAYLOAD_TOO_LARGE);
     try (DiskQueue queue = openQueue()) {
       queue.enqueueEvent(LOG, new byte[2000]);
       queue.enqueueEvent(LOG, "b".getBytes(UTF_8));
-      long deadlineNanos = System.nanoTime() + Duration.ofSeconds(3).toNanos();
-      while (server.getPayloads().isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      waitForResultCount(2);
+
+      assertThat(server.getPayloads()).containsExactly("b");
+      if (!isReopened) {
+        Files.delete(directory.resolve("undeliverable"));
+        assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+      }
+    }
+    if (isReopened) {
+      Files.delete(directory.resolve("undeliverable"));
+    }
+    sendAll("c");
+
+    assertThat(server.getPayloads()).containsExactly("b", "c");
+    try (DiskQueue queue = openQueue()) {
+      assertThat(queue.listUndeliverableEvents())
+          .map(event -> event.entry().payload().length)
+          .containsExactly(2000);
+    }
+  }
+
+  @Test
+  void keepsUnsavedRefusalThroughCompaction() throws Exception {
+    Files.createFile(directory.resolve("undeliverable"));
+    try (DiskQueue queue = openQueue()) {
+      queue.enqueueEvent(LOG, new byte[1 << 19]);
+      queue.enqueueEvent(new LogName(LOG.topic(), 999), "refused".getBytes(UTF_8));
+      Path firstSegment = listSegments().get(0);
+      for (int index = 0; index < 5; index++) {
+        queue.enqueueEvent(LOG, new byte[1 << 20]);
+      }
+      while (Files.size(firstSegment) > 1000) {
         Thread.sleep(10);
       }
+      Files.delete(directory.resolve("undeliverable"));
 
-      assertThat(server.getPayloads())
-          .as("the events after the undeliverable one")
-          .containsExactly("b");
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+      assertThat(queue.getPendingBytes()).isZero();
+      assertThat(queue.listUndeliverableEvents())
+          .map(event -> new String(event.entry().payload(), UTF_8))
+          .containsExactly("refused");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neitherSendsNorSavesARefusedEventAgainAfterARestart(boolean isResent) throws Exception {
+    refuseLargeEvents(ErrorCode.PAYLOAD_TOO_LARGE);
+    var missingLog = new LogName("missing", 0);
+    try (DiskQueue queue = openQueue()) {
+      queue.enqueueEvent(missingLog, new byte[1]);
+      queue.enqueueEvent(LOG, new byte[2000]);
+      queue.enqueueEvent(LOG, "b".getBytes(UTF_8));
+      waitForResultCount(2);
+      if (isResent) {
+        queue.resendEvent(queue.listUndeliverableEvents().get(0), missingLog);
+      } else {
+        setOffline(false);
+      }
+    }
+    try (DiskQueue queue = openQueue()) {
+      waitForResultCount(4);
+
+      assertThat(server.getPayloads()).containsExactly("b");
+      assertThat(queue.listUndeliverableEvents()).hasSize(isResent ? 0 : 1);
+    }
+  }
+
+  @Test
+  void keepsTheRequestIdOfAResendThatTheLogHasTrimmed() throws Exception {
+    refuseLargeEvents(ErrorCode.PAYLOAD_TOO_LARGE);
+    try (DiskQueue queue = openQueue()) {
+      long requestId = queue.enqueueEvent(LOG, new byte[2000]);
+      waitForResultCount(1);
+      server.changeCluster(
+          fake ->
+              fake.script =
+                  request ->
+                      request instanceof Request.Append append
+                              && EntryFormat.getRequestId(append.entry(), 0) == requestId
+                          ? refuseRequest(request, ErrorCode.REQUEST_EXPIRED)
+                          : null);
+
+      queue.resendEvent(queue.listUndeliverableEvents().get(0));
+      waitForResultCount(2);
+
+      assertThat(results.get(1).errorCode()).isEqualTo(ErrorCode.REQUEST_EXPIRED);
+      assertThat(server.getPayloads()).isEmpty();
     }
   }
 
