@@ -224,6 +224,31 @@ final class CheckpointListingIT {
         .hasSizeLessThan(10);
   }
 
+  @Test
+  void listsCurrentGroupsAndOffsetsWithoutAScanForEachRequest() throws IOException {
+    // Each scan logs one warning for this value.
+    new CheckpointTopic(client, CheckpointStore.DEFAULT_TOPIC)
+        .writeRegister("invalid:group", 0, new byte[1], List.of())
+        .join();
+    var store = new CheckpointStore(client);
+
+    for (int index = 0; index < 30; index++) {
+      String name = "native-" + index;
+      store.saveOffset(name, LOG, index % 4).join();
+
+      assertThat(
+              fetchOffset(new OffsetFetchRequestData().setGroupId(name).setTopics(null))
+                  .committedOffset())
+          .isEqualTo(index % 4);
+      assertThat(callApi(new ListGroupsRequestData(), 0, new ListGroupsResponseData()).groups())
+          .hasSize(index + 2);
+    }
+
+    assertThat(Files.readAllLines(node.getLogFile()))
+        .filteredOn(line -> line.contains("group invalid is malformed"))
+        .hasSizeLessThan(10);
+  }
+
   private void writeMembership(String groupId, String base64Metadata) {
     String json =
         """

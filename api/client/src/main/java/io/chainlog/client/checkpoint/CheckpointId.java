@@ -47,7 +47,8 @@ public record CheckpointId(String name, LogName log) {
                     match.group(1), new LogName(match.group(2), Integer.parseInt(match.group(3)))));
   }
 
-  String formatClientId(int logId) {
+  /** Returns the register of this checkpoint in the log {@code logId}. */
+  public String formatClientId(int logId) {
     return name + ":" + log.topic() + ":" + log.index() + ":" + logId;
   }
 }

@@ -52,34 +52,49 @@ final class CheckpointLister {
   /** A record is empty if it is lost. */
   CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> listRecords(
       Predicate<CheckpointId> filter, boolean includesMetadata) {
-    var scan =
-        new RegisterScan<Optional<CheckpointRecord>>(
-            clientId -> CheckpointId.parseClientId(clientId).filter(filter).isPresent(),
-            (clientId, entry) ->
-                CheckpointRecord.decodeIfValid(entry)
-                    .map(record -> includesMetadata ? record : record.removeMetadata()),
-            decoded -> decoded.map(record -> record.metadata().length()).orElse(0));
     return topic
-        .readRegisters(scan)
+        .readRegisters(createScan(filter, includesMetadata))
         .thenCompose(
-            values ->
-                findCurrentIds(values.keySet())
-                    .thenApply(
-                        ids -> {
-                          Map<CheckpointId, Optional<CheckpointRecord>> records =
-                              new LinkedHashMap<>();
-                          ids.forEach(
-                              (id, clientId) -> {
-                                var stored = requireNonNull(values.get(clientId));
-                                if (stored.isPresent() && stored.get().isEmpty()) {
-                                  LOGGER.error(
-                                      "Omitting checkpoint {}, whose value is invalid", clientId);
-                                } else {
-                                  records.put(id, stored.orElse(Optional.empty()));
-                                }
-                              });
-                          return records;
-                        }));
+            values -> findCurrentIds(values.keySet()).thenApply(ids -> collectRecords(ids, values)));
+  }
+
+  /** Like {@link #listRecords}, without a scan. */
+  CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> lookUpRecords(
+      Set<String> clientIds) {
+    return findCurrentIds(clientIds)
+        .thenCompose(
+            ids ->
+                topic
+                    .lookUpRegisters(ids.values(), createScan(id -> true, /* includesMetadata= */ true))
+                    .thenApply(values -> collectRecords(ids, values)));
+  }
+
+  private static RegisterScan<Optional<CheckpointRecord>> createScan(
+      Predicate<CheckpointId> filter, boolean includesMetadata) {
+    return new RegisterScan<>(
+        clientId -> CheckpointId.parseClientId(clientId).filter(filter).isPresent(),
+        (clientId, entry) ->
+            CheckpointRecord.decodeIfValid(entry)
+                .map(record -> includesMetadata ? record : record.removeMetadata()),
+        decoded -> decoded.map(record -> record.metadata().length()).orElse(0));
+  }
+
+  private static Map<CheckpointId, Optional<CheckpointRecord>> collectRecords(
+      Map<CheckpointId, String> ids, Map<String, Optional<Optional<CheckpointRecord>>> values) {
+    Map<CheckpointId, Optional<CheckpointRecord>> records = new LinkedHashMap<>();
+    ids.forEach(
+        (id, clientId) -> {
+          var stored = values.get(clientId);
+          if (stored == null) {
+            return;
+          }
+          if (stored.isPresent() && stored.get().isEmpty()) {
+            LOGGER.error("Omitting checkpoint {}, whose value is invalid", clientId);
+          } else {
+            records.put(id, stored.orElse(Optional.empty()));
+          }
+        });
+    return records;
   }
 
   static Map<CheckpointId, CheckpointRecord> requireRecords(

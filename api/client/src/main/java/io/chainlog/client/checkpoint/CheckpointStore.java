@@ -1,5 +1,6 @@
 package io.chainlog.client.checkpoint;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.client.ChainlogClient;
@@ -163,7 +164,14 @@ public final class CheckpointStore {
                         .thenApply(range -> new CheckpointStatus(OptionalLong.empty(), range))
                     : lister
                         .findStatuses(Map.of(id, record))
-                        .thenApply(statuses -> requireNonNull(statuses.get(id))));
+                        .thenApply(statuses -> requireNonNull(statuses.get(id))))
+        .exceptionallyCompose(
+            failure ->
+                CheckpointTopic.isValueLost(failure)
+                    ? lister
+                        .findStatuses(Map.of(id, Optional.empty()))
+                        .thenApply(statuses -> requireNonNull(statuses.get(id)))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Returns every checkpoint whose log still has its name, by name and log. */
@@ -179,6 +187,12 @@ public final class CheckpointStore {
   public CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> listOptionalRecords(
       Predicate<CheckpointId> filter, boolean includesMetadata) {
     return lister.listRecords(filter, includesMetadata);
+  }
+
+  /** Like {@link #listOptionalRecords}, but it reads only the registers {@code clientIds}. */
+  public CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> lookUpRecords(
+      Set<String> clientIds) {
+    return lister.lookUpRecords(clientIds);
   }
 
   /** Like {@link #listOptionalRecords}, but a lost value fails it with {@code REQUEST_EXPIRED}. */

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The newest readable value of each selected register in one log of a {@link CheckpointTopic}. */
 final class CheckpointTable<V> {
-  private static final int ENTRIES_PER_READ = 100_000;
+  static final int ENTRIES_PER_READ = 100_000;
 
   record Page(List<LogEntry> entries, long nextOffset) {}
 

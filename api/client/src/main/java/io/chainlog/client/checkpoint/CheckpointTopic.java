@@ -1,5 +1,6 @@
 package io.chainlog.client.checkpoint;
 
+import java.util.Collection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainlog.client.AppendResult;
@@ -119,8 +120,7 @@ public final class CheckpointTopic {
         .getLogCount(registryLog.topic())
         .thenCompose(
             logCount ->
-                readRegisters(
-                    IntStream.range(Math.min(1, logCount - 1), logCount).boxed().toList(), scan));
+readRegisters(listValueLogIndexes(logCount), scan));
   }
 
   /**
@@ -129,6 +129,16 @@ public final class CheckpointTopic {
   <V> CompletableFuture<Map<String, Optional<V>>> readRegisters(
       List<Integer> logIndexes, RegisterScan<V> scan) {
     return new RegisterListing<>(client, this, registryLog, scan).readLogs(logIndexes);
+  }
+
+  /** Like {@link #readRegisters(RegisterScan)}, with queries for each of {@code clientIds}. */
+  <V> CompletableFuture<Map<String, Optional<V>>> lookUpRegisters(
+      Collection<String> clientIds, RegisterScan<V> scan) {
+    return new RegisterListing<>(client, this, registryLog, scan).lookUpRegisters(clientIds);
+  }
+
+  static List<Integer> listValueLogIndexes(int logCount) {
+    return IntStream.range(Math.min(1, logCount - 1), logCount).boxed().toList();
   }
 
   /** Returns the client ids of all registers. It reads only the registry, if that is complete. */

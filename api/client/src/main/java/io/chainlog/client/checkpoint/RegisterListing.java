@@ -1,5 +1,6 @@
 package io.chainlog.client.checkpoint;
 
+import java.util.Collection;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogName;
 import java.util.List;
@@ -38,6 +39,11 @@ final class RegisterListing<V> {
         .thenCompose(
             logCount ->
                 logCount == 1 ? CompletableFuture.allOf() : addRegistrations(logIndexes, logCount))
+        .thenApply(unused -> values);
+  }
+
+  CompletableFuture<Map<String, Optional<V>>> lookUpRegisters(Collection<String> clientIds) {
+    return Futures.mapConcurrently(List.copyOf(clientIds), this::reloadValue)
         .thenApply(unused -> values);
   }
 
@@ -84,20 +90,15 @@ final class RegisterListing<V> {
             stored ->
                 stored.ifPresent(
                     entry ->
-                        replaceValue(clientId, Optional.of(scan.decoder.apply(clientId, entry)))))
+                        scan.replaceValue(values, clientId, Optional.of(scan.decoder.apply(clientId, entry)))))
         .exceptionallyCompose(
             failure -> {
               if (!CheckpointTopic.isValueLost(failure)) {
                 return CompletableFuture.failedFuture(failure);
               }
-              replaceValue(clientId, Optional.empty());
+              scan.replaceValue(values, clientId, Optional.empty());
               return CompletableFuture.allOf();
             });
   }
 
-  private void replaceValue(String clientId, Optional<V> value) {
-    scan.recordReplacement(
-        clientId, values.getOrDefault(clientId, Optional.empty()).orElse(null), value.orElse(null));
-    values.put(clientId, value);
-  }
 }

@@ -1,5 +1,7 @@
 package io.chainlog.client.checkpoint;
 
+import java.util.Optional;
+import java.util.Map;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.NewEntry;
 import io.chainlog.protocol.ErrorCode;
@@ -52,6 +54,13 @@ public final class RegisterScan<V> {
 
   static RegisterScan<Boolean> createIdScan(Predicate<String> filter) {
     return new RegisterScan<>(filter, (clientId, entry) -> true, value -> 0);
+  }
+
+  /** Stores {@code value}, which is empty if it is lost, within the memory limit. */
+  void replaceValue(Map<String, Optional<V>> values, String clientId, Optional<V> value) {
+    recordReplacement(
+        clientId, values.getOrDefault(clientId, Optional.empty()).orElse(null), value.orElse(null));
+    values.put(clientId, value);
   }
 
   /** Accounts for a changed value. Null stands for a register that the listing does not hold. */

@@ -1,5 +1,6 @@
 package io.chainlog.client.checkpoint;
 
+import java.util.Collections;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -70,6 +71,36 @@ class CheckpointStoreTest {
     scanner.scanLogs("single", List.of(0));
     assertThat(scanner.computeLags())
         .containsEntry(new CheckpointLagScanner.Reader("valid", LOG.topic()), 998L);
+  }
+
+  @Test
+  void updatesCacheUntilUnreadEntriesAreTrimmedOrItsLimitIsExceeded() throws Exception {
+    server.changeCluster(fake -> fake.createTopic("single", 1));
+    var topic = new CheckpointTopic(client, "single");
+    topic.writeRegister("a:group", 0, new byte[1000], List.of()).get();
+    var cache = RegisterCache.loadCache(client, "single", createPayloadScan(id -> true, 9000)).get();
+    var smallCache = RegisterCache.loadCache(client, "single", createPayloadScan(id -> true, 1500)).get();
+    topic.writeRegister("b:group", 0, new byte[1000], List.of()).get();
+
+    assertThat(cache.updateValues(client).get()).isTrue();
+    assertThat(cache.getValues()).containsOnlyKeys("a:group", "b:group");
+    assertThat(smallCache.updateValues(client).get()).isFalse();
+
+    topic.writeRegister("c:group", 0, new byte[1], List.of()).get();
+    server.changeCluster(fake -> fake.getLog("single", 0).startOffset = 3);
+    assertThat(cache.updateValues(client).get()).isFalse();
+  }
+
+  @Test
+  void invalidatesCacheOfAnotherHistory() throws Exception {
+    server.changeCluster(fake -> fake.createTopic("single", 1));
+    var topic = new CheckpointTopic(client, "single");
+    topic.writeRegister("a:group", 0, new byte[1], List.of()).get();
+    var cache = RegisterCache.loadCache(client, "single", createPayloadScan(id -> true, 9000)).get();
+    topic.writeRegister("b:group", 0, new byte[2], List.of()).get();
+    server.changeCluster(fake -> Collections.reverse(fake.getLog("single", 0).entries));
+
+    assertThat(cache.updateValues(client).get()).isFalse();
   }
 
   @Test
@@ -443,6 +474,7 @@ class CheckpointStoreTest {
     assertThat(store.listStatuses().get().values())
         .extracting(CheckpointStatus::isLost)
         .containsExactly(false, true);
+    assertThat(store.getStatus("reader", LOG).get().isLost()).isTrue();
     assertThatThrownBy(() -> store.listRecords(id::equals).get()).hasMessageContaining("is lost");
     var scanner = new CheckpointLagScanner(client, 10);
     scanner.scanLogs(registerLog.topic(), List.of(1, 2));

@@ -239,8 +239,7 @@ public final class GroupCoordinator {
     }
     return scanner
         .findGroup(
-            GroupNames.toCheckpointName(groupId),
-            exchange.getView().findTopicId(TopicNames.CHECKPOINTS))
+            GroupNames.toCheckpointName(groupId))
         .thenCompose(
             stored -> {
               GroupSummary summary = stored.orElse(null);
@@ -262,8 +261,8 @@ public final class GroupCoordinator {
   }
 
   /** Returns the unverified checkpoints of a group. A lost one is empty. */
-  CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> listOffsets(String groupId) {
-    return scanner.scanOffsets(GroupNames.toCheckpointName(groupId));
+  CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> listOffsets(String groupId, ClusterView view) {
+    return scanner.listOffsets(GroupNames.toCheckpointName(groupId), view);
   }
 
   /** Accounts for state that a request may add, or throws if the coordinator's memory is full. */

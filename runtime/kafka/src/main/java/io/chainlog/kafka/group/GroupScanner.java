@@ -1,5 +1,12 @@
 package io.chainlog.kafka.group;
 
+import org.jspecify.annotations.Nullable;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.kafka.cluster.ClusterView;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.client.checkpoint.RegisterCache;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
 import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointRecord;
@@ -18,46 +25,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Reads the whole checkpoint topic once for all waiting requests. Confined to the gateway's loop.
+ * Lists groups and their offsets from a cache of the checkpoint topic, which each request updates.
+ * Tools send one request for each group, and a scan for each would overload the nodes. Confined to
+ * the gateway's loop.
  */
 final class GroupScanner {
-  /** Bounds the memory of the values. Further lookups share a scan. */
+  /** Bounds the memory of the values. Further lookups use the cache. */
   private static final int MAX_LOOKUP_COUNT = 4;
 
-  /** A caller shares the next scan, because a running one may predate the caller's own write. */
-  private final class SharedScan<V> {
-    private CompletableFuture<Map<String, V>> lastScan =
-        CompletableFuture.completedFuture(Map.of());
-    private boolean isQueued;
-
-    CompletableFuture<Map<String, V>> requestScan(
-        Supplier<CompletableFuture<Map<String, V>>> scan) {
-      if (!isQueued) {
-        isQueued = true;
-        lastScan =
-            lastScan
-                .handleAsync((_, _) -> isQueued = false, cluster.loop())
-                .thenCompose(_ -> scan.get())
-                .whenCompleteAsync((_, _) -> {}, cluster.loop());
-      }
-      return lastScan;
-    }
-  }
+  /** Releases the memory, and bounds how long a lost membership is still listed. */
+  private static final long CACHE_LIFETIME_MS = 30_000;
 
   private final ClusterAccess cluster;
-  private final SharedScan<GroupSummary> groupScan = new SharedScan<>();
-  private final SharedScan<Map<CheckpointId, Optional<CheckpointRecord>>> offsetScan =
-      new SharedScan<>();
 
-  /** The checkpoint names for which the next scan of offsets was requested. */
-  private final Set<String> requestedNames = new HashSet<>();
+  /** Complete. It has failed if the registers exceed the memory limit. */
+  private @Nullable CompletableFuture<RegisterCache<Optional<GroupSummary>>> cachedScan;
 
-  /**
-   * Names that have a register in the checkpoint topic {@code knownTopicId}. It never removes one.
-   */
-  private Set<String> knownNames = Set.of();
-
-  private long knownTopicId;
+  private CompletableFuture<?> lastUpdate = CompletableFuture.allOf();
+  private @Nullable CompletableFuture<RegisterCache<Optional<GroupSummary>>> queuedUpdate;
+  private CompletableFuture<Boolean> expiryTimer = new CompletableFuture<>();
   private int lookupCount;
 
   GroupScanner(ClusterAccess cluster) {
@@ -69,26 +55,13 @@ final class GroupScanner {
    * empty group.
    */
   CompletableFuture<Map<String, GroupSummary>> scanGroups() {
-    return groupScan.requestScan(
-        () ->
-            new CheckpointTopic(cluster.getClient(), TopicNames.CHECKPOINTS)
-                .readRegisters(
-                    new RegisterScan<>(
-                        clientId -> CheckpointId.findName(clientId).isPresent(),
-                        GroupScanner::decodeMembership,
-                        summary -> summary.map(GroupSummary::estimateBytes).orElse(0L)))
-                .thenApply(GroupScanner::collectGroups));
+    return requestUpdate().thenApply(cache -> collectGroups(cache.getValues()));
   }
 
-  /**
-   * Returns one group of {@link #scanGroups}, if possible without a scan, because librdkafka
-   * describes each group in a request of its own.
-   *
-   * @param topicId that of the checkpoint topic
-   */
-  CompletableFuture<Optional<GroupSummary>> findGroup(String name, long topicId) {
+  /** Returns one group of {@link #scanGroups}, if possible from its own log alone. */
+  CompletableFuture<Optional<GroupSummary>> findGroup(String name) {
     if (lookupCount == MAX_LOOKUP_COUNT) {
-      return scanForGroup(name, topicId);
+      return findCachedGroup(name);
     }
     var topic = new CheckpointTopic(cluster.getClient(), TopicNames.CHECKPOINTS);
     lookupCount++;
@@ -101,49 +74,98 @@ final class GroupScanner {
                     : CompletableFuture.failedFuture(failure))
         .whenCompleteAsync((_, _) -> lookupCount--, cluster.loop())
         .thenCompose(
-            stored -> {
-              if (stored.isPresent()) {
-                return CompletableFuture.completedFuture(
-                    Optional.of(GroupSummary.decodeSummary(name, stored.get().payload())));
-              }
-              return topicId == knownTopicId && knownNames.contains(name)
-                  ? CompletableFuture.completedFuture(Optional.of(GroupSummary.createEmpty(name)))
-                  : scanForGroup(name, topicId);
-            });
+            stored ->
+                stored.isPresent()
+                    ? CompletableFuture.completedFuture(
+                        Optional.of(GroupSummary.decodeSummary(name, stored.get().payload())))
+                    : findCachedGroup(name));
   }
 
-  private CompletableFuture<Optional<GroupSummary>> scanForGroup(String name, long topicId) {
-    return scanGroups()
+  /**
+   * Returns the unverified checkpoints with the name {@code name}. A lost one is empty. If the
+   * cache exceeds its memory limit, it looks for one in every log of {@code view}.
+   */
+  CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> listOffsets(
+      String name, ClusterView view) {
+    return requestUpdate()
+        .thenApply(cache -> Set.copyOf(selectRegisters(cache, name).keySet()))
+        .exceptionallyCompose(
+            failure ->
+                isOverloaded(failure)
+                    ? CompletableFuture.completedFuture(listPossibleRegisters(name, view))
+                    : CompletableFuture.failedFuture(failure))
+        .thenCompose(clientIds -> new CheckpointStore(cluster.getClient()).lookUpRecords(clientIds))
+        .whenCompleteAsync((_, _) -> {}, cluster.loop());
+  }
+
+  private CompletableFuture<Optional<GroupSummary>> findCachedGroup(String name) {
+    return requestUpdate()
         .thenApply(
-            groups -> {
-              knownNames = groups.keySet();
-              knownTopicId = topicId;
-              return Optional.ofNullable(groups.get(name));
-            });
+            cache -> Optional.ofNullable(collectGroups(selectRegisters(cache, name)).get(name)));
   }
 
-  /** Returns the unverified checkpoints with the name {@code name}. A lost one is empty. */
-  CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> scanOffsets(String name) {
-    requestedNames.add(name);
-    return offsetScan
-        .requestScan(
-            () -> {
-              Set<String> names = Set.copyOf(requestedNames);
-              requestedNames.clear();
-              return new CheckpointStore(cluster.getClient())
-                  .listOptionalRecords(
-                      id -> names.contains(id.name()), /* includesMetadata= */ true)
-                  .thenApply(GroupScanner::groupByName);
-            })
-        .thenApply(offsets -> offsets.getOrDefault(name, Map.of()));
+  /** A caller shares the next update, because a running one may predate the caller's own write. */
+  private CompletableFuture<RegisterCache<Optional<GroupSummary>>> requestUpdate() {
+    if (queuedUpdate == null) {
+      queuedUpdate =
+          lastUpdate
+              .handleAsync((_, _) -> queuedUpdate = null, cluster.loop())
+              .thenCompose(_ -> cachedScan == null ? scanTopic() : cachedScan.thenCompose(this::updateCache))
+              .whenCompleteAsync((_, _) -> {}, cluster.loop());
+      lastUpdate = queuedUpdate.thenRun(() -> {});
+    }
+    return queuedUpdate;
   }
 
-  private static <V> Map<String, Map<CheckpointId, V>> groupByName(Map<CheckpointId, V> records) {
-    var groups = new HashMap<String, Map<CheckpointId, V>>();
-    records.forEach(
-        (id, record) ->
-            groups.computeIfAbsent(id.name(), _ -> new LinkedHashMap<>()).put(id, record));
-    return groups;
+  private CompletableFuture<RegisterCache<Optional<GroupSummary>>> updateCache(
+      RegisterCache<Optional<GroupSummary>> cache) {
+    return cache
+        .updateValues(cluster.getClient())
+        .thenComposeAsync(
+            isCurrent -> isCurrent ? CompletableFuture.completedFuture(cache) : scanTopic(),
+            cluster.loop());
+  }
+
+  private CompletableFuture<RegisterCache<Optional<GroupSummary>>> scanTopic() {
+    expiryTimer.complete(true);
+    CompletableFuture<RegisterCache<Optional<GroupSummary>>> scan =
+        RegisterCache.loadCache(
+            cluster.getClient(),
+            TopicNames.CHECKPOINTS,
+            new RegisterScan<>(
+                clientId -> CheckpointId.findName(clientId).isPresent(),
+                GroupScanner::decodeMembership,
+                summary -> summary.map(GroupSummary::estimateBytes).orElse(0L)));
+    return scan.whenCompleteAsync(
+        (_, failure) -> {
+          if (failure == null || isOverloaded(failure)) {
+            cachedScan = scan;
+            expiryTimer = cluster.startTimer(CACHE_LIFETIME_MS);
+            var _ = expiryTimer.thenRun(() -> cachedScan = null);
+          }
+        },
+        cluster.loop());
+  }
+
+  private static boolean isOverloaded(Throwable failure) {
+    return ChainlogException.findErrorCode(failure) == ErrorCode.OVERLOADED;
+  }
+
+  /** Returns the registers that start with {@code name} and a colon, which precedes a semicolon. */
+  private static <V> Map<String, Optional<V>> selectRegisters(RegisterCache<V> cache, String name) {
+    return cache.getValues().subMap(name + ":", name + ";");
+  }
+
+  private static Set<String> listPossibleRegisters(String name, ClusterView view) {
+    var clientIds = new HashSet<String>();
+    for (TopicDescriptor topic : view.getTopics()) {
+      for (int index = 0; index < topic.logIds().size(); index++) {
+        clientIds.add(
+            new CheckpointId(name, new LogName(topic.name(), index))
+                .formatClientId(topic.logIds().get(index)));
+      }
+    }
+    return clientIds;
   }
 
   /** Returns empty for the register of an offset. */
@@ -158,7 +180,7 @@ final class GroupScanner {
     var groups = new HashMap<String, GroupSummary>();
     registers.forEach(
         (clientId, stored) -> {
-          String name = CheckpointId.findName(clientId).orElseThrow();
+          String name = clientId.substring(0, clientId.indexOf(':'));
           stored
               .orElse(Optional.empty())
               .ifPresentOrElse(

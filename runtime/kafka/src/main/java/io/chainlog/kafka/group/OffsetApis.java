@@ -1,5 +1,6 @@
 package io.chainlog.kafka.group;
 
+import java.util.Set;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
@@ -282,8 +283,8 @@ public final class OffsetApis {
   private CompletableFuture<Optional<OffsetFetchResponsePartition>> findUnverifiedOffset(
       KafkaExchange exchange, String groupId, LogName log) {
     var id = new CheckpointId(GroupNames.toCheckpointName(groupId), log);
-    return coordinator
-        .listOffsets(groupId)
+    return new CheckpointStore(cluster.getClient())
+        .lookUpRecords(Set.of(id.formatClientId(getLogId(exchange, log))))
         .thenApply(
             records ->
                 records
@@ -307,7 +308,7 @@ public final class OffsetApis {
   private CompletableFuture<List<OffsetFetchResponseTopic>> listOffsets(
       KafkaExchange exchange, String groupId) {
     return coordinator
-        .listOffsets(groupId)
+        .listOffsets(groupId, exchange.getView())
         .thenCompose(
             records -> {
               var topics = new LinkedHashMap<String, Map<LogName, Optional<CheckpointRecord>>>();
