@@ -46,6 +46,26 @@ final class DiskSpaceTest {
   }
 
   @Test
+  void reportsNoFullDiskWhileTheFreeSpaceQueryFails() {
+    fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + 3 * RESERVED_BYTES);
+    fixture.runFor(5000);
+    fixture.failingMethodName = "getFreeBytes";
+    LogStore log = fixture.store.openLog(0);
+
+    for (long writtenBytes = 0; writtenBytes < 4 * RESERVED_BYTES; ) {
+      long endOffset = log.getEndOffset() + 100;
+      fixture.appendUpTo(log, endOffset);
+      log.commitTo(endOffset);
+      writtenBytes += log.getStoredBytes();
+      log.trimTo(endOffset);
+      fixture.runFor(5000);
+    }
+
+    assertThat(fixture.disk.getFreeBytes()).isGreaterThan(RESERVED_BYTES);
+    assertThat(fixture.store.isDiskFull()).isFalse();
+  }
+
+  @Test
   void writesEachByteAtMostThreeTimesUnderRetentionWithLowSpace() throws IOException {
     int reservedBytes = 4 << 20;
     fixture.options = TestOptions.createOptions(32 << 10, 2000, reservedBytes);

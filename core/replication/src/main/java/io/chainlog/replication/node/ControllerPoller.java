@@ -164,6 +164,9 @@ final class ControllerPoller {
   }
 
   void handleTick(boolean isNodeIdle) {
+    if (stopped) {
+      return;
+    }
     idle = isNodeIdle;
     long nowNanos = scheduler.getMonotonicNanos();
     updateSearch(nowNanos);

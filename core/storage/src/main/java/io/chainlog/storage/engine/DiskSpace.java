@@ -13,6 +13,7 @@ final class DiskSpace {
   /** The last measurement, less the batches that were appended since. */
   private long freeBytes;
 
+  private long measuredBytes;
   private boolean measuring;
 
   DiskSpace(ReservedSpaceDirectory directory, TaskRunner tasks, long reservedBytes)
@@ -20,7 +21,8 @@ final class DiskSpace {
     this.directory = directory;
     this.tasks = tasks;
     this.reservedBytes = reservedBytes;
-    this.freeBytes = directory.getFreeBytes();
+    this.measuredBytes = directory.getFreeBytes();
+    this.freeBytes = measuredBytes;
   }
 
   long getFreeBytes() {
@@ -56,19 +58,20 @@ final class DiskSpace {
   void startMeasurement() {
     if (!measuring) {
       measuring = true;
-      long estimatedBytes = freeBytes;
+      long previousBytes = measuredBytes;
       tasks.runTask(
           StorageExecutor.TaskQueue.READER,
           () -> {
             try {
               return directory.getFreeBytes();
             } catch (IOException _) {
-              // The next tick measures again, and a write reports a full disk by itself.
-              return estimatedBytes;
+              // The estimate ignores deletions, and a write reports a full disk by itself.
+              return previousBytes;
             }
           },
           byteCount -> {
             measuring = false;
+            measuredBytes = byteCount;
             freeBytes = byteCount;
           });
     }
