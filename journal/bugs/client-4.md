@@ -10,8 +10,12 @@
 - **Test:** `DiskQueueTest.deletesSentSegmentsWhileAWriteFailsAndRetriesThatWrite` and
   `releasesItsReservedSpaceForAWriteThatFails`. Seen to fail without the fix.
 - **Rerun:** 6,777 of 6,777 confirmed events arrive from a full tmpfs of 8 MiB.
-- **Cost:** Up to 1,088 KiB of disk for each queue. Undeliverable events that exceed the reserve hold up their log until there is
-  space; `sendsLaterEventsWhileAnUndeliverableOneCannotBeWritten` is the expected failure.
-- **Failed attempt at that:** Leaving the refused event in the journal and sending the later ones passes that test. But nothing on disk
-  then says that the event was given up. After a restart, with the refusal lifted, the queue appended it after its successor, which breaks P7.
-  A durable mark needs space for each event, and so a new journal format, which was not attempted. The wait loses nothing.
+- **Cost:** Up to 1,088 KiB of disk for each queue.
+
+## Undeliverable events beyond the reserve
+
+- **Symptom:** An event that did not fit into `undeliverable/` held up its log.
+- **Fix:** It stays in its segment with a `ResultMark` (see t21-3), and `RefusedEvents` saves it later. Compaction deletes a segment even if it cannot first record that.
+- **Test:** `DiskQueueTest.sendsLaterEventsWhileAnUndeliverableOneCannotBeWritten`, seen to fail without the fix, and `keepsUnsavedRefusalThroughCompaction`.
+- **Rerun:** RERUN
+- **Limit:** A copy-on-write file system needs space for the mark too. If the reserve is used up there, the log waits. That was not run. The wait loses nothing.

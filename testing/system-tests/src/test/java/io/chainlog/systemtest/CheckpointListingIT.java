@@ -106,6 +106,8 @@ final class CheckpointListingIT {
     assertThat(cli.runCommand("checkpoint list").output())
         .containsPattern("billing +default/0 +none +3 +unknown +LOST")
         .containsPattern("intact +default/0 +3 +3 +0 +OK");
+    assertThat(cli.runCommand("checkpoint show billing").output())
+        .containsPattern("billing +default/0 +none +3 +unknown +LOST");
     var allOffsets = new OffsetFetchRequestData().setGroupId("billing").setTopics(null);
     var oneOffset =
         new OffsetFetchRequestData()

@@ -27,6 +27,7 @@ final class EventDispatcher {
   private static final long MIN_WINDOW_BYTES = 64 << 10;
 
   private static final long DISK_RETRY_NANOS = 500_000_000;
+  private static final long MARK_INTERVAL_NANOS = 1_000_000_000;
 
   private record SenderKey(LogName log, TopicLayout layout) {}
 
@@ -39,6 +40,7 @@ final class EventDispatcher {
   private final Map<SenderKey, LogSender> senders = new HashMap<>();
   private long scanPosition;
   private long delayNanos;
+  private long nextMarkNanos = System.nanoTime();
   private @Nullable IOException failure;
   private EventJournal.Chunk lastChunk = new EventJournal.Chunk(0, 0, List.of());
 
@@ -73,7 +75,18 @@ final class EventDispatcher {
     }
     runStep(() -> limitDelay(journal.compactSegment(this::isFinished) ? 0 : Long.MAX_VALUE));
     runStep(() -> limitDelay(readNextChunk() ? 0 : Long.MAX_VALUE));
+    if (journal.hasUnmarkedEvents()) {
+      limitDelay(Math.max(0, nextMarkNanos - System.nanoTime()));
+    }
+    if (nextMarkNanos - System.nanoTime() <= 0) {
+      markAcknowledgedEvents();
+    }
     return delayNanos;
+  }
+
+  void markAcknowledgedEvents() {
+    nextMarkNanos = System.nanoTime() + MARK_INTERVAL_NANOS;
+    runStep(() -> journal.markAcknowledgedEvents(this::hasResult));
   }
 
   /** Returns a disk failure of the last {@link #advanceState}, or null. */
@@ -190,7 +203,10 @@ final class EventDispatcher {
           || fullSenders.contains(sender)) {
         continue;
       }
-      if (sender.getWindowBytes() < maxWindowBytes) {
+      if (ResultMark.ACKNOWLEDGED.equals(event.mark())) {
+        journal.finishEvent(event);
+        sender.advanceReadPosition(event.getEndPosition());
+      } else if (sender.getWindowBytes() < maxWindowBytes) {
         sender.addEvent(event, journal.mayHaveBeenSent(event));
       } else {
         sender.advanceReadPosition(event.position());

@@ -1,5 +1,6 @@
 package io.chainlog.client.queue;
 
+import java.util.function.BiConsumer;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.Set;
 import java.util.HashMap;
@@ -78,10 +79,14 @@ final class EventJournal implements Closeable {
   /** By position, the records of the segment that was marked last, until a segment is replaced. */
   private final Map<Long, RecordLocation> recordLocations = new HashMap<>();
 
+  /** By segment base, the last position of an acknowledged event without a mark. */
+  private final Map<Long, Long> unmarkedPositions = new HashMap<>();
+
   private final AtomicLong pendingBytes = new AtomicLong();
   private final Set<Long> repeatedPositions = ConcurrentHashMap.newKeySet();
   private FileOutputStream activeSegment;
   private boolean hasWriteFailed;
+  private volatile boolean isClosed;
 
   /** The bytes of finished events that are still in a segment. */
   private long finishedBytes;
@@ -236,19 +241,55 @@ final class EventJournal implements Closeable {
    * Overwrites the checksum of the event's record. Only the first mark is synced, because losing
    * the second only saves the event again.
    */
-  void markEvent(QueuedEvent event, RefusalMark mark) throws IOException {
+  void markEvent(QueuedEvent event, ResultMark mark) throws IOException {
     long base = findBase(event.position());
     if (!recordLocations.containsKey(event.position())) {
-      locateRecords(base);
+      recordLocations.clear();
+      visitRecords(base, (found, location) -> recordLocations.put(found.position(), location));
     }
     RecordLocation location = recordLocations.get(event.position());
     if (location == null) {
       return; // No process sends a record that has been damaged since it was read.
     }
-    reserve.runWrite(
-        () ->
-            directory.overwriteChecksum(
-                base, location.byteIndex(), location.checksum() ^ mark.encodeMark(), !mark.isSaved()));
+    var checksums = Map.of(location.byteIndex(), location.checksum() ^ mark.encodeMark());
+    reserve.runWrite(() -> directory.overwriteChecksums(base, checksums, !mark.isSaved()));
+  }
+
+  /** Returns whether a restart would send an acknowledged event again. */
+  boolean hasUnmarkedEvents() {
+    return unmarkedPositions.values().stream().anyMatch(position -> position >= finishedPosition);
+  }
+
+  /**
+   * Marks the acknowledged events that follow an unfinished one. After a trim, the log would refuse
+   * them if a later process sent them again. Not synced, like the progress.
+   */
+  void markAcknowledgedEvents(Predicate<QueuedEvent> hasResult) throws IOException {
+    for (var segment : Map.copyOf(unmarkedPositions).entrySet()) {
+      long base = segment.getKey();
+      if (!isClosed && segment.getValue() >= finishedPosition) {
+        var checksums = new HashMap<Integer, Integer>();
+        visitRecords(
+            base,
+            (event, location) -> {
+              if (event.position() >= finishedPosition && event.mark() == null && hasResult.test(event)) {
+                checksums.put(
+                    location.byteIndex(), location.checksum() ^ ResultMark.ACKNOWLEDGED.encodeMark());
+              }
+            });
+        directory.overwriteChecksums(base, checksums, /* isSynced= */ false);
+      }
+      unmarkedPositions.remove(base);
+    }
+  }
+
+  void recordAcknowledgement(QueuedEvent event) {
+    unmarkedPositions.merge(findBase(event.position()), event.position(), Math::max);
+    finishEvent(event);
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   boolean isInNewestSegment(long position) {
@@ -323,6 +364,7 @@ final class EventJournal implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
+    isClosed = true;
     try (directory) {
       activeSegment.close();
     }
@@ -336,10 +378,9 @@ final class EventJournal implements Closeable {
     return Objects.requireNonNull(segments.floorEntry(position)).getValue();
   }
 
-  private void locateRecords(long base) throws IOException {
+  private void visitRecords(long base, BiConsumer<QueuedEvent, RecordLocation> visitor) throws IOException {
     long limitPosition = endPosition;
     byte[] bytes = directory.readSegment(base, 0, limitPosition - base);
-    recordLocations.clear();
     decodeEvents(
         bytes,
         base,
@@ -347,8 +388,7 @@ final class EventJournal implements Closeable {
         (position, damagedBytes) -> {},
         (event, index) -> {
           ByteBuffer record = ByteBuffer.wrap(bytes).slice(index, event.byteCount());
-          recordLocations.put(
-              event.position(), new RecordLocation(index, QueuedEvent.computeChecksum(record)));
+          visitor.accept(event, new RecordLocation(index, QueuedEvent.computeChecksum(record)));
         });
   }
 
@@ -370,6 +410,7 @@ final class EventJournal implements Closeable {
       reserve.runWrite(() -> DurableFiles.writeFile(directory.getSegmentPath(base), records));
       segments.put(base, new Segment(records.length));
     }
+    unmarkedPositions.remove(base);
     finishedBytes -= segment.finishedBytes;
     pendingBytes.addAndGet(records.length - (segment.byteCount - segment.finishedBytes));
   }

@@ -158,7 +158,7 @@ final class LogSender {
     if (event.mark() == null || !sentSlots.isEmpty()) {
       return false;
     }
-    finishEvent(unsentSlots, event.mark().createResult(event), handler);
+    finishEvent(unsentSlots, event.mark().createRefusal(event), handler);
     return true;
   }
 

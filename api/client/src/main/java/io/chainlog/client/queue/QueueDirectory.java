@@ -1,5 +1,6 @@
 package io.chainlog.client.queue;
 
+import java.util.Map;
 import io.chainlog.platform.DirectoryLock;
 import io.chainlog.platform.DurableFiles;
 import java.io.Closeable;
@@ -86,12 +87,14 @@ final class QueueDirectory implements Closeable {
     }
   }
 
-  void overwriteChecksum(long base, int byteIndex, int checksum, boolean isSynced)
+  void overwriteChecksums(long base, Map<Integer, Integer> checksumsByIndex, boolean isSynced)
       throws IOException {
     try (var file = new RandomAccessFile(getSegmentPath(base).toFile(), "rw")) {
-      file.seek(byteIndex);
-      // On Java 17, writeInt makes four system calls, between which the process could die.
-      file.write(ByteBuffer.allocate(Integer.BYTES).putInt(checksum).array());
+      for (Map.Entry<Integer, Integer> checksum : checksumsByIndex.entrySet()) {
+        file.seek(checksum.getKey());
+        // On Java 17, writeInt makes four system calls, between which the process could die.
+        file.write(ByteBuffer.allocate(Integer.BYTES).putInt(checksum.getValue()).array());
+      }
       if (isSynced) {
         file.getFD().sync();
       }

@@ -115,7 +115,7 @@ final class QueueSender {
       while (stopCause == null) {
         changes.drainPermits();
         long delayNanos = dispatcher.advanceState(this::finishEvent);
-        if (diskFailure == null && dispatcher.getFailure() != null) {
+        if (stopCause == null && diskFailure == null && dispatcher.getFailure() != null) {
           LOGGER.error(
               "the disk of clientId={} failed; retrying",
               client.getClientId(),
@@ -135,6 +135,7 @@ final class QueueSender {
         stopSending(new IOException(e));
       }
     }
+    dispatcher.markAcknowledgedEvents();
   }
 
   private void waitForChange(long timeoutNanos) {
@@ -146,8 +147,9 @@ final class QueueSender {
   }
 
   private void finishEvent(QueuedEvent event, AppendResult result) throws IOException {
+    checkRunning();
     if (result.isAcknowledged()) {
-      journal.finishEvent(event);
+      journal.recordAcknowledgement(event);
     } else {
       refusedEvents.addEvent(event, result);
     }
@@ -158,7 +160,7 @@ final class QueueSender {
     }
     // The listener may have closed the queue, and with it the journal.
     IOException cause = stopCause;
-    if (cause != null) {
+    if (cause != null && journal.isClosed()) {
       throw new UncheckedIOException(cause);
     }
   }

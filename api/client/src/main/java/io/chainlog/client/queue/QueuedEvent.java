@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * was first written. Storing it lets a reader find the next record after damage.
  *
  * <pre>
- *  0  u32 CRC32C of all later bytes, XORed with the {@link RefusalMark} if there is one
+ *  0  u32 CRC32C of all later bytes, XORed with the {@link ResultMark} if there is one
  *  4  i64 position
  * 12  i32 byte count of the record
  * 16  u8  flags: 1 if the destination is a key, 2 if the body is an entry, 4 if the
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * The body is an {@link EntryFormat} entry. In a record of release 1.0.0 it is the payload, and the
  * position is the request id.
  */
-record QueuedEvent(long position, int byteCount, NewEntry entry, @Nullable RefusalMark mark) {
+record QueuedEvent(long position, int byteCount, NewEntry entry, @Nullable ResultMark mark) {
   private static final int POSITION_INDEX = 4;
   private static final int BYTE_COUNT_INDEX = 12;
   private static final int HEADER_BYTES = 26;
@@ -89,7 +89,7 @@ record QueuedEvent(long position, int byteCount, NewEntry entry, @Nullable Refus
     }
     ByteBuffer record = bytes.slice(0, byteCount);
     int markBits = record.getInt(0) ^ computeChecksum(record);
-    RefusalMark mark = markBits == 0 ? null : RefusalMark.decodeMark(markBits);
+    ResultMark mark = markBits == 0 ? null : ResultMark.decodeMark(markBits);
     if (markBits != 0 && mark == null) {
       return null;
     }

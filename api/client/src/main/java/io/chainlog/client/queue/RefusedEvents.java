@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves refused events from the journal to the {@link UndeliverableStore}. One that does not fit
- * there stays in the journal with its {@link RefusalMark}, and delays no later event. Confined to
+ * there stays in the journal with its {@link ResultMark}, and delays no later event. Confined to
  * the queue's thread.
  */
 final class RefusedEvents {
@@ -42,7 +42,7 @@ final class RefusedEvents {
   /** Throws only if the mark cannot be written, in which case no later event may be sent. */
   void addEvent(QueuedEvent event, AppendResult result) throws IOException {
     if (event.mark() == null) {
-      journal.markEvent(event, new RefusalMark(Objects.requireNonNull(result.errorCode()), false));
+      journal.markEvent(event, new ResultMark(Objects.requireNonNull(result.errorCode()), false));
     } else if (event.mark().isSaved()) {
       journal.finishEvent(event);
       return;
@@ -85,7 +85,7 @@ final class RefusedEvents {
       throws IOException {
     for (QueuedEvent event : chunk.events()) {
       if (event.isUnsavedRefusal() && isAdded.test(event)) {
-        saveEvent(event, Objects.requireNonNull(event.mark()).createResult(event));
+        saveEvent(event, Objects.requireNonNull(event.mark()).createRefusal(event));
       }
     }
     unsavedPosition = chunk.endPosition();
@@ -99,7 +99,7 @@ final class RefusedEvents {
     ErrorCode code = Objects.requireNonNull(result.errorCode());
     var file = undeliverable.saveEvent(new UndeliverableEvent(event.entry(), code, result.message()));
     LOGGER.error("{}; the event is kept in {}", result, file);
-    journal.markEvent(event, new RefusalMark(code, true));
+    journal.markEvent(event, new ResultMark(code, true));
     journal.finishEvent(event);
   }
 }

@@ -413,6 +413,12 @@ class DiskQueueTest {
                         : null);
   }
 
+  private void waitForResult(long requestId) throws InterruptedException {
+    while (results.stream().noneMatch(result -> result.requestId() == requestId)) {
+      Thread.sleep(10);
+    }
+  }
+
   private void waitForResultCount(int resultCount) throws InterruptedException {
     while (results.size() < resultCount) {
       Thread.sleep(10);
@@ -488,11 +494,28 @@ class DiskQueueTest {
       }
     }
     try (DiskQueue queue = openQueue()) {
-      waitForResultCount(4);
+      long requestId = queue.enqueueEvent(LOG, "c".getBytes(UTF_8));
+      waitForResult(requestId);
 
-      assertThat(server.getPayloads()).containsExactly("b");
+      assertThat(server.getPayloads()).containsExactly("b", "c");
       assertThat(queue.listUndeliverableEvents()).hasSize(isResent ? 0 : 1);
     }
+  }
+
+  @Test
+  void sendsNoAcknowledgedEventAgainWhileAnEarlierOneWaits() throws Exception {
+    long acknowledgedId;
+    try (DiskQueue queue = openQueue()) {
+      queue.enqueueEvent(new LogName("missing", 0), "waiting".getBytes(UTF_8));
+      acknowledgedId = queue.enqueueEvent(LOG, "a".getBytes(UTF_8));
+      waitForResult(acknowledgedId);
+    }
+    server.changeCluster(fake -> fake.createTopic("missing", 1));
+    sendAll("b");
+
+    assertThat(results).hasSize(3).map(AppendResult::requestId).containsOnlyOnce(acknowledgedId);
+    assertThat(server.<List<String>>inspectCluster(fake -> fake.getLog("missing", 0).getPayloads()))
+        .containsExactly("waiting");
   }
 
   @Test
