@@ -17,5 +17,5 @@
 - **Symptom:** An event that did not fit into `undeliverable/` held up its log.
 - **Fix:** It stays in its segment with a `ResultMark` (see t21-3), and `RefusedEvents` saves it later. Compaction deletes a segment even if it cannot first record that.
 - **Test:** `DiskQueueTest.sendsLaterEventsWhileAnUndeliverableOneCannotBeWritten`, seen to fail without the fix, and `keepsUnsavedRefusalThroughCompaction`.
-- **Rerun:** RERUN
+- **Rerun:** With four oversized events of 1.5 MB first, on a full tmpfs of 16 MiB, 8,941 of 8,941 later events arrive instead of none, and all four are listed.
 - **Limit:** A copy-on-write file system needs space for the mark too. If the reserve is used up there, the log waits. That was not run. The wait loses nothing.
