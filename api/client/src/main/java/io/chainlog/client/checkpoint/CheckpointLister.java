@@ -55,7 +55,8 @@ final class CheckpointLister {
     return topic
         .readRegisters(createScan(filter, includesMetadata))
         .thenCompose(
-            values -> findCurrentIds(values.keySet()).thenApply(ids -> collectRecords(ids, values)));
+            values ->
+                findCurrentIds(values.keySet()).thenApply(ids -> collectRecords(ids, values)));
   }
 
   /** Like {@link #listRecords}, without a scan. */
@@ -65,7 +66,8 @@ final class CheckpointLister {
         .thenCompose(
             ids ->
                 topic
-                    .lookUpRegisters(ids.values(), createScan(id -> true, /* includesMetadata= */ true))
+                    .lookUpRegisters(
+                        ids.values(), createScan(id -> true, /* includesMetadata= */ true))
                     .thenApply(values -> collectRecords(ids, values)));
   }
 

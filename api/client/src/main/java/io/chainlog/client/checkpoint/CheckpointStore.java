@@ -1,6 +1,5 @@
 package io.chainlog.client.checkpoint;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.client.ChainlogClient;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;

@@ -1,6 +1,5 @@
 package io.chainlog.client.checkpoint;
 
-import java.util.Collection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainlog.client.AppendResult;
@@ -14,6 +13,7 @@ import io.chainlog.protocol.Header;
 import io.chainlog.protocol.KeyHash;
 import io.chainlog.protocol.Request;
 import java.security.SecureRandom;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -118,9 +118,7 @@ public final class CheckpointTopic {
   public <V> CompletableFuture<Map<String, Optional<V>>> readRegisters(RegisterScan<V> scan) {
     return client
         .getLogCount(registryLog.topic())
-        .thenCompose(
-            logCount ->
-readRegisters(listValueLogIndexes(logCount), scan));
+        .thenCompose(logCount -> readRegisters(listValueLogIndexes(logCount), scan));
   }
 
   /**

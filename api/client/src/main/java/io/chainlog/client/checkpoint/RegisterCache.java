@@ -72,8 +72,8 @@ public final class RegisterCache<V> {
             failure -> {
               ErrorCode code = ChainlogException.findErrorCode(failure);
               return code != null && code.isRetryable() && code != ErrorCode.OVERLOADED
-                    ? CompletableFuture.failedFuture(failure)
-                    : CompletableFuture.completedFuture(false);
+                  ? CompletableFuture.failedFuture(failure)
+                  : CompletableFuture.completedFuture(false);
             });
   }
 

@@ -1,8 +1,8 @@
 package io.chainlog.client.checkpoint;
 
-import java.util.Collection;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogName;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -90,7 +90,8 @@ final class RegisterListing<V> {
             stored ->
                 stored.ifPresent(
                     entry ->
-                        scan.replaceValue(values, clientId, Optional.of(scan.decoder.apply(clientId, entry)))))
+                        scan.replaceValue(
+                            values, clientId, Optional.of(scan.decoder.apply(clientId, entry)))))
         .exceptionallyCompose(
             failure -> {
               if (!CheckpointTopic.isValueLost(failure)) {
@@ -100,5 +101,4 @@ final class RegisterListing<V> {
               return CompletableFuture.allOf();
             });
   }
-
 }

@@ -1,10 +1,10 @@
 package io.chainlog.client.checkpoint;
 
-import java.util.Optional;
-import java.util.Map;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.NewEntry;
 import io.chainlog.protocol.ErrorCode;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;

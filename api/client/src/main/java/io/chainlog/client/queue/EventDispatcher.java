@@ -45,7 +45,11 @@ final class EventDispatcher {
   private EventJournal.Chunk lastChunk = new EventJournal.Chunk(0, 0, List.of());
 
   EventDispatcher(
-      EventJournal journal, RefusedEvents refusedEvents, TopicBindings bindings, ChainlogClient client, Runnable changeSignal) {
+      EventJournal journal,
+      RefusedEvents refusedEvents,
+      TopicBindings bindings,
+      ChainlogClient client,
+      Runnable changeSignal) {
     this.journal = journal;
     this.refusedEvents = refusedEvents;
     this.bindings = bindings;

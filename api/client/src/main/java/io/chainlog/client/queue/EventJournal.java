@@ -1,9 +1,5 @@
 package io.chainlog.client.queue;
 
-import java.util.function.BiConsumer;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.util.HashMap;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.NewEntry;
 import io.chainlog.platform.DurableFiles;
@@ -19,13 +15,17 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -272,9 +272,12 @@ final class EventJournal implements Closeable {
         visitRecords(
             base,
             (event, location) -> {
-              if (event.position() >= finishedPosition && event.mark() == null && hasResult.test(event)) {
+              if (event.position() >= finishedPosition
+                  && event.mark() == null
+                  && hasResult.test(event)) {
                 checksums.put(
-                    location.byteIndex(), location.checksum() ^ ResultMark.ACKNOWLEDGED.encodeMark());
+                    location.byteIndex(),
+                    location.checksum() ^ ResultMark.ACKNOWLEDGED.encodeMark());
               }
             });
         directory.overwriteChecksums(base, checksums, /* isSynced= */ false);
@@ -378,7 +381,8 @@ final class EventJournal implements Closeable {
     return Objects.requireNonNull(segments.floorEntry(position)).getValue();
   }
 
-  private void visitRecords(long base, BiConsumer<QueuedEvent, RecordLocation> visitor) throws IOException {
+  private void visitRecords(long base, BiConsumer<QueuedEvent, RecordLocation> visitor)
+      throws IOException {
     long limitPosition = endPosition;
     byte[] bytes = directory.readSegment(base, 0, limitPosition - base);
     decodeEvents(

@@ -1,6 +1,5 @@
 package io.chainlog.client.queue;
 
-import java.util.Map;
 import io.chainlog.platform.DirectoryLock;
 import io.chainlog.platform.DurableFiles;
 import java.io.Closeable;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The files of one queue, locked against other processes and bound to one client id. */

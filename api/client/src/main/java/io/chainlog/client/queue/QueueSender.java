@@ -2,10 +2,8 @@ package io.chainlog.client.queue;
 
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
-import io.chainlog.protocol.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -110,7 +108,8 @@ final class QueueSender {
   }
 
   private void sendUntilStopped() {
-    var dispatcher = new EventDispatcher(journal, refusedEvents, bindings, client, this::signalChange);
+    var dispatcher =
+        new EventDispatcher(journal, refusedEvents, bindings, client, this::signalChange);
     try {
       while (stopCause == null) {
         changes.drainPermits();

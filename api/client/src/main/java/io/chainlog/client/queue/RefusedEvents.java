@@ -97,7 +97,8 @@ final class RefusedEvents {
 
   private void saveEvent(QueuedEvent event, AppendResult result) throws IOException {
     ErrorCode code = Objects.requireNonNull(result.errorCode());
-    var file = undeliverable.saveEvent(new UndeliverableEvent(event.entry(), code, result.message()));
+    var file =
+        undeliverable.saveEvent(new UndeliverableEvent(event.entry(), code, result.message()));
     LOGGER.error("{}; the event is kept in {}", result, file);
     journal.markEvent(event, new ResultMark(code, true));
     journal.finishEvent(event);

@@ -1,9 +1,9 @@
 package io.chainlog.client.queue;
 
-import java.util.Objects;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.ErrorCode;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +41,7 @@ record ResultMark(@Nullable ErrorCode errorCode, boolean isSaved) {
   AppendResult createRefusal(QueuedEvent event) {
     return AppendResult.createRefusal(
         event.entry().requestId(),
-        new ChainlogException(Objects.requireNonNull(errorCode), "an earlier attempt was refused with " + errorCode));
+        new ChainlogException(
+            Objects.requireNonNull(errorCode), "an earlier attempt was refused with " + errorCode));
   }
 }

@@ -1,6 +1,5 @@
 package io.chainlog.client.checkpoint;
 
-import java.util.Collections;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -20,6 +19,7 @@ import io.chainlog.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -78,8 +78,10 @@ class CheckpointStoreTest {
     server.changeCluster(fake -> fake.createTopic("single", 1));
     var topic = new CheckpointTopic(client, "single");
     topic.writeRegister("a:group", 0, new byte[1000], List.of()).get();
-    var cache = RegisterCache.loadCache(client, "single", createPayloadScan(id -> true, 9000)).get();
-    var smallCache = RegisterCache.loadCache(client, "single", createPayloadScan(id -> true, 1500)).get();
+    var cache =
+        RegisterCache.loadCache(client, "single", createPayloadScan(id -> true, 9000)).get();
+    var smallCache =
+        RegisterCache.loadCache(client, "single", createPayloadScan(id -> true, 1500)).get();
     topic.writeRegister("b:group", 0, new byte[1000], List.of()).get();
 
     assertThat(cache.updateValues(client).get()).isTrue();
@@ -96,7 +98,8 @@ class CheckpointStoreTest {
     server.changeCluster(fake -> fake.createTopic("single", 1));
     var topic = new CheckpointTopic(client, "single");
     topic.writeRegister("a:group", 0, new byte[1], List.of()).get();
-    var cache = RegisterCache.loadCache(client, "single", createPayloadScan(id -> true, 9000)).get();
+    var cache =
+        RegisterCache.loadCache(client, "single", createPayloadScan(id -> true, 9000)).get();
     topic.writeRegister("b:group", 0, new byte[2], List.of()).get();
     server.changeCluster(fake -> Collections.reverse(fake.getLog("single", 0).entries));
 

@@ -238,8 +238,7 @@ public final class GroupCoordinator {
       return CompletableFuture.completedFuture(loaded.get().describeGroup());
     }
     return scanner
-        .findGroup(
-            GroupNames.toCheckpointName(groupId))
+        .findGroup(GroupNames.toCheckpointName(groupId))
         .thenCompose(
             stored -> {
               GroupSummary summary = stored.orElse(null);
@@ -261,7 +260,8 @@ public final class GroupCoordinator {
   }
 
   /** Returns the unverified checkpoints of a group. A lost one is empty. */
-  CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> listOffsets(String groupId, ClusterView view) {
+  CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> listOffsets(
+      String groupId, ClusterView view) {
     return scanner.listOffsets(GroupNames.toCheckpointName(groupId), view);
   }
 

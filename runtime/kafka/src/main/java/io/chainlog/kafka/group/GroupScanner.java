@@ -1,10 +1,5 @@
 package io.chainlog.kafka.group;
 
-import org.jspecify.annotations.Nullable;
-import io.chainlog.protocol.ErrorCode;
-import io.chainlog.kafka.cluster.ClusterView;
-import io.chainlog.cluster.TopicDescriptor;
-import io.chainlog.client.checkpoint.RegisterCache;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
@@ -12,17 +7,20 @@ import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointRecord;
 import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.client.checkpoint.CheckpointTopic;
+import io.chainlog.client.checkpoint.RegisterCache;
 import io.chainlog.client.checkpoint.RegisterScan;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.cluster.ClusterView;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.TopicNames;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists groups and their offsets from a cache of the checkpoint topic, which each request updates.
@@ -110,7 +108,8 @@ final class GroupScanner {
       queuedUpdate =
           lastUpdate
               .handleAsync((_, _) -> queuedUpdate = null, cluster.loop())
-              .thenCompose(_ -> cachedScan == null ? scanTopic() : cachedScan.thenCompose(this::updateCache))
+              .thenCompose(
+                  _ -> cachedScan == null ? scanTopic() : cachedScan.thenCompose(this::updateCache))
               .whenCompleteAsync((_, _) -> {}, cluster.loop());
       lastUpdate = queuedUpdate.thenRun(() -> {});
     }
