@@ -13,7 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -27,7 +27,7 @@ public final class RegisterCache<V> {
   private final TopicLayout layout;
   private final List<LogName> logs;
   private final RegisterScan<V> scan;
-  private final SortedMap<String, Optional<V>> values = new ConcurrentSkipListMap<>();
+  private final NavigableMap<String, Optional<V>> values = new ConcurrentSkipListMap<>();
 
   /** {@code values} reflects at least the entries before these positions. */
   private final Map<LogName, ReadPosition> positions = new ConcurrentHashMap<>();
@@ -51,8 +51,8 @@ public final class RegisterCache<V> {
   }
 
   /** Returns a view, as in {@link CheckpointTopic#readRegisters}, that is valid between updates. */
-  public SortedMap<String, Optional<V>> getValues() {
-    return Collections.unmodifiableSortedMap(values);
+  public NavigableMap<String, Optional<V>> getValues() {
+    return Collections.unmodifiableNavigableMap(values);
   }
 
   /**
