@@ -107,11 +107,11 @@ final class GroupScanner {
     if (queuedUpdate == null) {
       queuedUpdate =
           lastUpdate
-              .handleAsync((_, _) -> queuedUpdate = null, cluster.loop())
+              .thenRunAsync(() -> queuedUpdate = null, cluster.loop())
               .thenCompose(
                   _ -> cachedScan == null ? scanTopic() : cachedScan.thenCompose(this::updateCache))
               .whenCompleteAsync((_, _) -> {}, cluster.loop());
-      lastUpdate = queuedUpdate.thenRun(() -> {});
+      lastUpdate = queuedUpdate.handle((_, _) -> true);
     }
     return queuedUpdate;
   }
