@@ -4,27 +4,23 @@ import re
 from typing import Any
 
 
-def find_awaited_directories(status: dict[str, Any], damaged_nodes: set[str]) -> set[str]:
-    """Returns the damaged nodes whose earlier directory a restarted sole survivor waits for.
+class ChainHistory:
+    """The members of each epoch. One status has only recent changes, and no fenced members."""
 
-    An epoch with two intact disks must resume by itself, so its wait is not ended.
-    """
-    members_by_epoch = {
-        (change["topic"], change["log"], change["epoch"]): change["members"]
-        for change in status["changes"]
-    }
-    awaited_nodes: set[str] = set()
-    for log in status["logs"]:
-        if match := re.match(r"epoch (\d+) is not covered", log["wait_reason"]):
-            # `changes` has neither old epochs nor a log's first one.
-            members = members_by_epoch.get(
-                (log["topic"], log["log"], int(match[1])),
-                [member["node"] for member in log["members"]],
-            )
-            if len(set(members) - damaged_nodes) == 1:
-                awaited_nodes.update(
-                    node
-                    for node in damaged_nodes
-                    if f"start {node} on the earlier data directory" in log["resolution"]
-                )
-    return awaited_nodes
+    def __init__(self) -> None:
+        self._members: dict[tuple[str, int, int], set[str]] = {}
+
+    def record_status(self, status: dict[str, Any]) -> None:
+        for log in status["logs"]:
+            members = {member["node"] for member in log["members"]}
+            self._members[log["topic"], log["log"], log["epoch"]] = members
+        for change in status["changes"]:
+            self._members[change["topic"], change["log"], change["epoch"]] = set(change["members"])
+
+    def is_sole_survivor_waiting(self, log: dict[str, Any], damaged_node: str) -> bool:
+        """An epoch with two intact disks must resume without the directory of `damaged_node`."""
+        match = re.match(r"epoch (\d+) is not covered", log["wait_reason"])
+        if not match or f"start {damaged_node} on the earlier data" not in log["resolution"]:
+            return False
+        members = self._members.get((log["topic"], log["log"], int(match[1])), set())
+        return damaged_node in members and len(members) == 2

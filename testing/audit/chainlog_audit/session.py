@@ -8,7 +8,7 @@ from typing import Any
 
 from .connection import Connection
 from .history import ACKNOWLEDGED, Append, Entry, History, Query, Violation
-from .recovery import find_awaited_directories
+from .recovery import ChainHistory
 from .security import ClientSecurity
 from .wire import OK, RequestType, Response, Route, encode_append, encode_string
 
@@ -26,6 +26,7 @@ class Session:
         self.http_addresses: list[str] = []
         self.topic = topic
         self.damaged_nodes: set[str] = set()
+        self._chain_history = ChainHistory()
         self.history = History()
         self.routes: dict[int, Route] = {}
         self.is_stopping = False
@@ -184,10 +185,11 @@ class Session:
         )
         return answer is not None
 
-    async def _declare_damaged_directories_lost(self, status: JsonObject) -> None:
-        for node in find_awaited_directories(status, self.damaged_nodes):
-            print(f"  declaring the earlier directory of {node} lost", flush=True)
-            await self.send_admin_request(type="DeclareNodeLost", node=node, preview=False)
+    async def _declare_damaged_directories_lost(self, logs: list[JsonObject]) -> None:
+        for node in self.damaged_nodes:
+            if any(self._chain_history.is_sole_survivor_waiting(log, node) for log in logs):
+                print(f"  declaring the earlier directory of {node} lost", flush=True)
+                await self.send_admin_request(type="DeclareNodeLost", node=node, preview=False)
 
     async def wait_until_whole(self, timeout_s: float, cause: str) -> bool:
         """Waits until all chains are whole and acknowledge appends; records a failure if not."""
@@ -196,6 +198,7 @@ class Session:
         reasons: object = "no controller leader answers"
         while time.monotonic() < deadline:
             if status := await self.fetch_status():
+                self._chain_history.record_status(status)
                 topics = (self.topic, CHECKPOINT_TOPIC)
                 logs = [log for log in status["logs"] if log["topic"] in topics]
                 reasons = [
@@ -209,7 +212,7 @@ class Session:
                 if logs and not reasons:
                     self.damaged_nodes.clear()
                     return True
-                await self._declare_damaged_directories_lost(status)
+                await self._declare_damaged_directories_lost(logs)
             await asyncio.sleep(0.1)
         self.record_failure("recovery", f"not whole {timeout_s} s after {cause}: {reasons}")
         return False
