@@ -39,6 +39,7 @@ final class StoreFixture implements StorageExecutor, NodeStore.Listener {
   StorageOptions options;
   NodeStore store;
   long readByteCount;
+  int maxReadTaskCount;
   long checkpointDurationMs;
   Runnable roundStartHandler = () -> {};
   Runnable syncHandler = () -> {};
@@ -48,6 +49,7 @@ final class StoreFixture implements StorageExecutor, NodeStore.Listener {
   String failingMethodName = "";
 
   private final Map<TaskQueue, Long> queueIdleNanos = new EnumMap<>(TaskQueue.class);
+  private int readTaskCount;
   private long remainingOperationCount = Long.MAX_VALUE;
 
   StoreFixture(long seed, StorageOptions options) {
@@ -60,6 +62,7 @@ final class StoreFixture implements StorageExecutor, NodeStore.Listener {
   void restartProcess() {
     scheduler.cancelTimers();
     queueIdleNanos.clear();
+    readTaskCount = 0;
     failures.clear();
     remainingOperationCount = Long.MAX_VALUE;
     try {
@@ -191,7 +194,15 @@ final class StoreFixture implements StorageExecutor, NodeStore.Listener {
     }
     queueIdleNanos.put(taskQueue, endNanos);
     scheduler.schedule(startNanos - nowNanos, task);
-    scheduler.schedule(endNanos - nowNanos, completion);
+    int readCount = taskQueue == TaskQueue.READER ? 1 : 0;
+    readTaskCount += readCount;
+    maxReadTaskCount = Math.max(maxReadTaskCount, readTaskCount);
+    scheduler.schedule(
+        endNanos - nowNanos,
+        () -> {
+          readTaskCount -= readCount;
+          completion.run();
+        });
   }
 
   @Override

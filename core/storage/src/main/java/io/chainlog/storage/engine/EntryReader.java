@@ -6,8 +6,12 @@ import io.chainlog.storage.StoredEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class EntryReader {
   private static final int MAX_BATCH_COUNT = 16;
   private static final long MAX_RECENT_BYTES = (long) MAX_BATCH_COUNT * RecordBatch.TARGET_BYTES;
-  private static final int BLOCK_ENTRIES = 256;
+
+  /** Of one log. Further reads wait here, and not before other logs' reads in the disk's queue. */
+  private static final int MAX_READ_COUNT = 8;
 
   /** A batch that was read recently. */
   private static final class IndexedBatch {
@@ -49,13 +55,67 @@ final class EntryReader {
     }
   }
 
-  private record Block(SharedFileLog log, long index) {}
+  /** The waiting callbacks of one log. A read completes all those that lie in its batch. */
+  private final class ReadQueue {
+    private final SharedFileLog log;
+    private final NavigableMap<Long, List<Consumer<@Nullable StoredEntry>>> callbacks =
+        new TreeMap<>();
+
+    /** The keys of {@code callbacks} whose read has not started, oldest first. */
+    private final SequencedSet<Long> unreadOffsets = new LinkedHashSet<>();
+
+    private int readCount;
+
+    ReadQueue(SharedFileLog log) {
+      this.log = log;
+    }
+
+    void addCallback(long offset, Consumer<@Nullable StoredEntry> callback) {
+      if (!callbacks.containsKey(offset)) {
+        unreadOffsets.add(offset);
+      }
+      callbacks.computeIfAbsent(offset, _ -> new ArrayList<>()).add(callback);
+      startReads();
+    }
+
+    private void startReads() {
+      while (readCount < MAX_READ_COUNT && !unreadOffsets.isEmpty()) {
+        long offset = unreadOffsets.removeFirst();
+        readCount++;
+        log.readBatches(offset, offset + 1, 1, batches -> completeRead(offset, batches));
+      }
+    }
+
+    private void completeRead(long offset, List<RecordBatch> batches) {
+      IndexedBatch indexed =
+          batches.isEmpty() || batches.getFirst().isGap()
+              ? null
+              : addBatch(log, batches.getFirst());
+      var range =
+          indexed == null
+              ? callbacks.subMap(offset, offset + 1)
+              : callbacks.subMap(indexed.batch.getFirstOffset(), indexed.batch.getEndOffset());
+      // A callback may add reads, so the queue is updated first.
+      var completed = new TreeMap<>(range);
+      range.clear();
+      completed.keySet().forEach(unreadOffsets::remove);
+      readCount--;
+      startReads();
+      if (readCount == 0) {
+        readQueues.remove(log);
+      }
+      completed.forEach(
+          (entryOffset, entryCallbacks) -> {
+            StoredEntry entry = indexed == null ? null : indexed.getEntry(entryOffset);
+            entryCallbacks.forEach(callback -> log.runUnlessDeleted(() -> callback.accept(entry)));
+          });
+    }
+  }
 
   /** Least recently used first. */
   private final List<IndexedBatch> recentBatches = new ArrayList<>();
 
-  /** The reads that wait for a neighbour's read, which may return their batch too. */
-  private final Map<Block, List<Runnable>> waitingReads = new HashMap<>();
+  private final Map<SharedFileLog, ReadQueue> readQueues = new HashMap<>();
 
   private long recentBytes;
 
@@ -69,63 +129,34 @@ final class EntryReader {
       callback.accept(entry);
       return;
     }
-    var block = new Block(log, offset / BLOCK_ENTRIES);
-    List<Runnable> waiters = waitingReads.get(block);
-    if (waiters != null) {
-      waiters.add(() -> readUnshared(log, offset, callback));
-      return;
-    }
-    // A deleted log drops its callbacks, and so never removes its blocks.
-    waitingReads.keySet().removeIf(other -> other.log().isDeleted());
-    var newWaiters = new ArrayList<Runnable>();
-    waitingReads.put(block, newWaiters);
-    readUnshared(
-        log,
-        offset,
-        result -> {
-          waitingReads.remove(block);
-          callback.accept(result);
-          newWaiters.forEach(log::runUnlessDeleted);
-        });
-  }
-
-  private void readUnshared(
-      SharedFileLog log, long offset, Consumer<@Nullable StoredEntry> callback) {
-    StoredEntry entry = findRecentEntry(log, offset);
-    if (entry != null) {
-      callback.accept(entry);
-      return;
-    }
-    log.readBatches(
-        offset,
-        offset + 1,
-        1,
-        batches -> {
-          callback.accept(
-              batches.isEmpty() || batches.getFirst().isGap()
-                  ? null
-                  : addBatch(log, batches.getFirst(), offset));
-        });
+    // A deleted log drops its callbacks, and so never removes its queue.
+    readQueues.keySet().removeIf(SharedFileLog::isDeleted);
+    readQueues.computeIfAbsent(log, ReadQueue::new).addCallback(offset, callback);
   }
 
   /** Returns null unless the entry's batch was read recently. */
   @Nullable StoredEntry findRecentEntry(SharedFileLog log, long offset) {
+    IndexedBatch recent = findRecentBatch(log, offset);
+    return recent == null ? null : recent.getEntry(offset);
+  }
+
+  private @Nullable IndexedBatch findRecentBatch(SharedFileLog log, long offset) {
     for (int index = recentBatches.size() - 1; index >= 0; index--) {
       IndexedBatch recent = recentBatches.get(index);
       if (recent.log.equals(log)
           && offset >= recent.batch.getFirstOffset()
           && offset < recent.batch.getEndOffset()) {
         recentBatches.add(recentBatches.remove(index));
-        return recent.getEntry(offset);
+        return recent;
       }
     }
     return null;
   }
 
-  private StoredEntry addBatch(SharedFileLog log, RecordBatch batch, long offset) {
-    StoredEntry entry = findRecentEntry(log, offset);
-    if (entry != null) {
-      return entry;
+  private IndexedBatch addBatch(SharedFileLog log, RecordBatch batch) {
+    IndexedBatch recent = findRecentBatch(log, batch.getFirstOffset());
+    if (recent != null) {
+      return recent;
     }
     recentBytes += batch.getByteCount();
     while (recentBatches.size() == MAX_BATCH_COUNT
@@ -133,6 +164,6 @@ final class EntryReader {
       recentBytes -= recentBatches.removeFirst().batch.getByteCount();
     }
     recentBatches.add(new IndexedBatch(log, batch));
-    return recentBatches.getLast().getEntry(offset);
+    return recentBatches.getLast();
   }
 }
