@@ -5,8 +5,8 @@
 - **Cause:** Sending writes damaged bytes, topic bindings and compacted segments before it deletes anything, and any exception
   ended its thread.
 - **Fix:** `SpaceReserve` is allocated before an event is accepted, and released for a write that fails. Each step of the
-  dispatcher is repeatable, and a failed one stops no other. This also drains a full directory of an earlier release, unless that
-  never resolved its topic: it needs one free block.
+  dispatcher is repeatable, and a failed one stops no other. This also drains a full directory of c7801336, unless that
+  never resolved its topic: it needs one free block. So does one of 1.0.0 (t22-6).
 - **Test:** `DiskQueueTest.deletesSentSegmentsWhileAWriteFailsAndRetriesThatWrite` and
   `releasesItsReservedSpaceForAWriteThatFails`. Seen to fail without the fix.
 - **Rerun:** 6,777 of 6,777 confirmed events arrive from a full tmpfs of 8 MiB.

@@ -5,4 +5,4 @@
 - **Cause:** In `producer/sender.py`, `_failed_produce` passes an exception where `_fail_batch` expects its class. If the batch cannot be retried, the `TypeError` skips the line that unmutes the partition.
 - **Why no server can fix it:** The client's own timers cause it while the leader is paused, and it never sends to that partition again. Only the completion of a request unmutes one.
 - **Change:** The manual called every shorter timeout safe, and now states this limit.
-- **Test:** None. The build does not install kafka-python, and no request shows the defect.
+- **Test:** `KafkaPythonIT.continuesAfterABatchExpiresInFlight`, an expected failure. The same steps pass with the default `delivery_timeout_ms`.

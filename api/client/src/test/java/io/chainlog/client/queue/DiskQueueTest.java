@@ -17,6 +17,8 @@ import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Header;
 import io.chainlog.protocol.Request;
+import io.chainlog.testkit.ExpectedFailure;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -547,6 +549,16 @@ class DiskQueueTest {
     assertThat(Files.size(file)).isGreaterThan(1 << 20);
     DiskQueue.createReserve(directory, 20 << 20).runWrite(() -> Files.createFile(file));
     assertThat(file).isEmptyFile();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "t22-6", message = "identity.tmp")
+  void opensFormat1WhileItsConversionCannotBeWritten() throws Exception {
+    Files.writeString(directory.resolve("identity"), "format=1 clientId=t");
+    // The write of the temporary file then fails, as it does on a full disk.
+    Files.createDirectories(directory.resolve("identity.tmp/child"));
+
+    assertThatNoException().isThrownBy(() -> openQueue().close());
   }
 
   @Test
