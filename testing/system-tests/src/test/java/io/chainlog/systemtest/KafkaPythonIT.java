@@ -68,7 +68,8 @@ final class KafkaPythonIT {
   private void sendValue(Process producer, String value, String expectedOutput) throws IOException {
     producer.outputWriter(UTF_8).append(value).append('\n').flush();
     Clusters.createWait("the producer's output")
-        .untilAsserted(() -> assertThat(Files.readString(getOutputFile())).contains(expectedOutput));
+        .untilAsserted(
+            () -> assertThat(Files.readString(getOutputFile())).contains(expectedOutput));
   }
 
   private Path getOutputFile() {

@@ -4,6 +4,7 @@ import static io.chainlog.client.testing.FakeCluster.refuseRequest;
 import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.client.AppendResult;
@@ -18,7 +19,6 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Header;
 import io.chainlog.protocol.Request;
 import io.chainlog.testkit.ExpectedFailure;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
