@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import java.util.OptionalLong;
 import io.chainlog.controllerserver.filter.EntryId;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -55,6 +56,10 @@ final class CommitHistory {
     if (rangesByTerm.size() > MAX_TERM_COUNT) {
       rangesByTerm.pollFirstEntry();
     }
+  }
+
+  synchronized OptionalLong findLastIndex() {
+    return rangesByTerm.values().stream().mapToLong(Range::lastIndex).max();
   }
 
   /** Removes the commands after {@code lastEntry}. */

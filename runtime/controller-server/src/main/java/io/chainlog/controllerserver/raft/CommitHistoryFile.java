@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import java.util.OptionalLong;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.platform.DurableFiles;
 import io.chainlog.platform.PeriodicTasks;
@@ -19,6 +20,8 @@ import java.util.zip.CRC32C;
  * <pre>file := history crc32c:i32</pre>
  */
 final class CommitHistoryFile implements AutoCloseable {
+  private static final String FILE_NAME = "commit-history";
+
   private final Path file;
   private final CommitHistory history;
   private final Consumer<Throwable> failureHandler;
@@ -31,18 +34,29 @@ final class CommitHistoryFile implements AutoCloseable {
   CommitHistoryFile(Path dataDirectory, EntryId lastEntry, Consumer<Throwable> failureHandler)
       throws IOException {
     this.failureHandler = failureHandler;
-    file = dataDirectory.resolve("commit-history");
-    storedContent =
-        DurableFiles.isPresent(file)
-            ? RepeatedReads.readFile(file, CommitHistoryFile::isIntact)
-            : new byte[0];
-    history =
-        isIntact(storedContent)
-            ? CommitHistory.decodeHistory(ByteBuffer.wrap(removeChecksum(storedContent)))
-            : new CommitHistory();
+    file = dataDirectory.resolve(FILE_NAME);
+    storedContent = readContent(file);
+    history = decodeContent(storedContent);
     // In a backup of a running controller, this file can be newer than the log.
     history.truncateAfter(lastEntry);
     writeChanges();
+  }
+
+  /** Returns the index of the last command that the file lists as applied. */
+  static OptionalLong readLastIndex(Path dataDirectory) throws IOException {
+    return decodeContent(readContent(dataDirectory.resolve(FILE_NAME))).findLastIndex();
+  }
+
+  private static byte[] readContent(Path file) throws IOException {
+    return DurableFiles.isPresent(file)
+        ? RepeatedReads.readFile(file, CommitHistoryFile::isIntact)
+        : new byte[0];
+  }
+
+  private static CommitHistory decodeContent(byte[] content) {
+    return isIntact(content)
+        ? CommitHistory.decodeHistory(ByteBuffer.wrap(removeChecksum(content)))
+        : new CommitHistory();
   }
 
   CommitHistory getHistory() {

@@ -171,7 +171,7 @@ public final class ControllerDirectory implements Closeable {
         throw new DamagedLogException("the identity file is missing or damaged");
       }
       Optional<SegmentDamage> segmentDamage =
-          hasPeers ? Optional.empty() : raftFiles.findDamagedSegment();
+          hasPeers ? Optional.empty() : findDamagedSegment();
       if (segmentDamage.isPresent()) {
         throw new DamagedLogException(
             segmentDamage.get()
@@ -195,14 +195,18 @@ public final class ControllerDirectory implements Closeable {
           "Moved a damaged Raft log to {}; peers refill it: {}", target, damage.getMessage());
     }
     if (hasPeers
-        && (raftFiles.findDamagedSegment().isPresent() || verifyLog().equals(EntryId.NONE))) {
+        && (findDamagedSegment().isPresent() || verifyLog().equals(EntryId.NONE))) {
       DurableFiles.writeFile(root.resolve(REFILL_MARKER), new byte[0]);
       cutDamagedSuffix();
     }
   }
 
+  private Optional<SegmentDamage> findDamagedSegment() throws IOException {
+    return raftFiles.findDamagedSegment(CommitHistoryFile.readLastIndex(root));
+  }
+
   private void cutDamagedSuffix() throws IOException {
-    Optional<SegmentDamage> damage = raftFiles.findDamagedSegment();
+    Optional<SegmentDamage> damage = findDamagedSegment();
     if (damage.isPresent()) {
       Path target = root.resolve("damaged-" + System.currentTimeMillis());
       DurableFiles.createPrivateDirectory(target);

@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import java.util.OptionalLong;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
@@ -163,12 +164,23 @@ final class RaftFiles {
         lastEntry);
   }
 
-  /** Returns the damage to the last segment that a power loss cannot have caused. */
-  Optional<SegmentDamage> findDamagedSegment() throws IOException {
+  /**
+   * Returns the damage to the last segment that a power loss cannot have caused.
+   *
+   * @param committedIndex the highest index that is known to have committed, if any is
+   */
+  Optional<SegmentDamage> findDamagedSegment(OptionalLong committedIndex) throws IOException {
     List<Segment> segments = listSegments();
-    return segments.isEmpty()
-        ? Optional.empty()
-        : SegmentDamage.findDamage(segments.getLast().path(), segments.getLast().content());
+    if (segments.isEmpty()) {
+      return Optional.empty();
+    }
+    Segment last = segments.getLast();
+    return SegmentDamage.findDamage(
+        last.path(),
+        last.content(),
+        last.open() && committedIndex.isPresent()
+            ? committedIndex.getAsLong() + 1 - last.startIndex()
+            : Long.MAX_VALUE);
   }
 
   /** Ratis keeps every snapshot that it has rejected or received in part. */

@@ -19,7 +19,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 
 /**
  * A bad entry in the last log segment that may have been synced. A torn entry lacks its first or
- * last sector, and no intact entry follows it.
+ * last sector, and no intact entry follows it. An entry that is not known to have committed also
+ * counts as torn if it lacks any sector, because a disk writes unsynced sectors in any order.
  *
  * <pre>segment := "RaftLog1" (length:varint entry crc32c:i32)* zeros</pre>
  *
@@ -27,6 +28,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
  */
 record SegmentDamage(Path segment, int intactLength) {
   private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
+  private static final int SECTOR_BYTES = 512;
 
   /** Wrong zeros look like the end of an open segment, so that one always gets every read. */
   static byte[] readSegment(Path segment) throws IOException {
@@ -54,9 +56,15 @@ record SegmentDamage(Path segment, int intactLength) {
     DurableFiles.writeFile(segment, Arrays.copyOf(content, findIntactLength(content)));
   }
 
-  static Optional<SegmentDamage> findDamage(Path segment, byte[] content) {
+  /** The first {@code committedEntryCount} entries of the segment are known to be synced. */
+  static Optional<SegmentDamage> findDamage(Path segment, byte[] content, long committedEntryCount)
+      throws IOException {
     int position = findIntactLength(content);
     int checksumPosition = findChecksumPosition(content, position);
+    if (hasZeroSector(content, position, Math.max(position + 1, checksumPosition + Integer.BYTES))
+        && parseIntactEntries(content).size() >= committedEntryCount) {
+      return Optional.empty();
+    }
     boolean isDamaged =
         checksumPosition >= 0 && ByteBuffer.wrap(content).getInt(checksumPosition) != 0;
     for (int later = position + 1; later < content.length && !isDamaged; later++) {
@@ -77,6 +85,17 @@ record SegmentDamage(Path segment, int intactLength) {
   @Override
   public String toString() {
     return "segment %s is damaged at position=%d".formatted(segment.getFileName(), intactLength);
+  }
+
+  /** Checks the sectors that overlap {@code [start, end)}, but no byte before {@code start}. */
+  private static boolean hasZeroSector(byte[] content, int start, int end) {
+    for (int from = start, to; from < end; from = to) {
+      to = (from / SECTOR_BYTES + 1) * SECTOR_BYTES;
+      if (to <= content.length && Arrays.equals(content, from, to, new byte[to - from], 0, to - from)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static int findIntactLength(byte[] content) {

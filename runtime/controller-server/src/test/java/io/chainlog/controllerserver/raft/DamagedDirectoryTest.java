@@ -91,6 +91,34 @@ class DamagedDirectoryTest {
     }
   }
 
+  /** The stored commit history shows whether the command with the lost sector was synced. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void treatsZeroSectorAsTornWriteOnlyAfterStoredCommits(boolean isCommitStored) throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      group.startAll();
+      group.commitCommands(3);
+      group.stopAll();
+      Path historyFile = findFile(root, "commit-history");
+      byte[] earlierHistory = Files.readAllBytes(historyFile);
+      group.startAll();
+      group.commitCommands(1, 12_000);
+      group.commitCommands(1);
+      group.stopAll();
+      Path segment = findFile(root, "log_inprogress_\\d+");
+      byte[] content = Files.readAllBytes(segment);
+      Arrays.fill(content, 4096, 4096 + 512, (byte) 0);
+      Files.write(segment, content);
+      if (!isCommitStored) {
+        Files.write(historyFile, earlierHistory);
+      }
+
+      try (var directory = ControllerDirectory.openDirectory(group.getDirectory("c0"), "c0", true)) {
+        assertThat(directory.isRefilling()).isEqualTo(isCommitStored);
+      }
+    }
+  }
+
   @Test
   void waitsForOnlyIntactCopyOfCommandAcrossRestarts() throws IOException {
     try (var group = new TestGroup(root, 5)) {
