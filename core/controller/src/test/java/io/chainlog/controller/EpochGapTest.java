@@ -19,7 +19,7 @@ class EpochGapTest {
     cluster.nodes.forEach(ModelNode::startProcess);
     cluster.runFor(8000);
 
-    cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, false));
+    cluster.acceptDataLoss(0);
 
     assertThat(cluster.getLog().epoch()).isGreaterThan(lostEpoch + MIN_HISTORY_EPOCH_GAP);
   }

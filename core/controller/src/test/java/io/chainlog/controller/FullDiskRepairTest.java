@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -29,5 +30,23 @@ class FullDiskRepairTest {
             cluster.getLog().active()
                 && cluster.getMemberIds().size() == spareCount
                 && spareIds.containsAll(cluster.getMemberIds()));
+  }
+
+  @Test
+  void keepsFullMemberAsHeadUntilSpareHasCopiedLog() {
+    var cluster = ModelCluster.startCluster(3, 1, 1L << 30);
+    ModelNode head = cluster.getMember(0);
+    List<ModelNode> spares = List.of(cluster.addNode(), cluster.addNode());
+    spares.forEach(spare -> spare.copyBytesPerSecond = 0);
+    spares.forEach(spare -> spare.importsHighestIdsFirst = true);
+
+    cluster.getMemberIds().forEach(id -> cluster.getNode(id).diskFull = true);
+    cluster.runFor(10_000);
+
+    assertThat(cluster.getMemberIds()).startsWith(head.id).contains("n3", "n4").hasSize(3);
+    assertThat(cluster.getLog().waitReason()).contains("the disk is full on " + head.id);
+    spares.forEach(spare -> spare.copyBytesPerSecond = 1L << 30);
+    cluster.waitUntil(
+        10_000, () -> cluster.getLog().active() && !cluster.getMemberIds().contains(head.id));
   }
 }

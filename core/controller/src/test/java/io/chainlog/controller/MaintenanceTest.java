@@ -191,4 +191,21 @@ class MaintenanceTest {
     smallCluster.sendAdmin(new AdminRequest.EndMaintenance("n2", ""));
     assertThat(smallCluster.sendAdmin(request)).isInstanceOf(AdminResponse.Result.class);
   }
+
+  @Test
+  void replacesDrainingNodeThatRestartsInMaintenance() {
+    var drained = ModelCluster.startCluster(3, 1, 1 << 20);
+    ModelNode node = drained.getMember(2);
+    drained.sendAdmin(new AdminRequest.DrainNode(node.id, false));
+    assertThat(drained.sendAdmin(new AdminRequest.BeginMaintenance(node.id, "", 600_000)))
+        .isInstanceOf(AdminResponse.Result.class);
+    node.killProcess();
+    drained.runFor(2000);
+    node.startProcess();
+    ModelNode spare = drained.addNode();
+
+    drained.waitUntilWhole(20_000);
+
+    assertThat(drained.getMemberIds()).contains(spare.id).doesNotContain(node.id);
+  }
 }

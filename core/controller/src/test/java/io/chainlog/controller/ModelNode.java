@@ -74,6 +74,7 @@ final class ModelNode implements PollConnection {
   boolean diskStalled;
   boolean cutOffFromController;
   boolean failsCatalogWrites;
+  boolean importsHighestIdsFirst;
   List<NodeIdentity> comparedHolders = List.of();
   CopyProgress.Blocker copyBlocker = CopyProgress.Blocker.NONE;
   long copyBytesPerSecond = 1L << 30;
@@ -359,7 +360,7 @@ final class ModelNode implements PollConnection {
                     replica.position.offset() - replica.commitLag,
                     replica.complete ? List.of() : List.of(new OffsetRange(0, 1)),
                     replica.complete,
-                    replica.complete,
+                    replica.complete || importsHighestIdsFirst,
                     replica.damagedSuffix,
                     /* tornSuffix= */ false,
                     replica.storedBytes,

@@ -171,6 +171,16 @@ final class ChainPlanner {
     if (successor == null) {
       return head;
     }
+    if (isNeededForReads(head)) {
+      return head;
+    }
+    // Retention by size counts the head's entries, and only a trim can free the full disks.
+    for (ReplicaView member : members) {
+      if (view.lacksSpace(head) && isNeededForReads(member) && canBecomeHead(view, member)) {
+        reasons.add("head %s has no space for the log".formatted(head.getId()));
+        return member;
+      }
+    }
     if (head.durations().incompleteMs() >= Timeouts.INCOMPLETE_HEAD_MS
         && (!head.canBeHead()
             || (successor.hasDeduplicationState() && !mustHandOver(successor, head)))) {
@@ -228,7 +238,9 @@ final class ChainPlanner {
           switch (health.getRemovalPriority(member)) {
             case NONE -> false;
             case AFTER_REPLACEMENT -> isReplaced(member);
-            case IMMEDIATE -> members.size() > view.topic().minChainLength();
+            case IMMEDIATE ->
+                members.size() > view.topic().minChainLength()
+                    && !(isNeededForReads(member) && countMembers(this::isNeededForReads) == 1);
           };
       if (canLeave) {
         members.remove(member);
@@ -264,6 +276,21 @@ final class ChainPlanner {
         && countMembers(remains) >= view.topic().chainLength()
         && countMembers(remains.and(view::isServing).and(ReplicaView::hasAllEntries))
             >= countRequiredCopies(leaving);
+  }
+
+  /**
+   * Returns whether {@code member} has a full disk and the whole log, which no writable member has.
+   * One such member stays, although it blocks appends, because only members serve reads.
+   */
+  private boolean isNeededForReads(ReplicaView member) {
+    NodeView node = member.node();
+    return node.isDiskFull()
+        && node.isLive()
+        && !node.isStopping()
+        && member.hasAllEntries()
+        && members.stream()
+            .filter(ReplicaView::hasAllEntries)
+            .allMatch(other -> health.getRemovalPriority(other) == RemovalPriority.IMMEDIATE);
   }
 
   private boolean isLastCopy(ReplicaView member) {

@@ -252,6 +252,7 @@ final class LearnerPlanner {
     long reservedCount =
         view.replicas().values().stream()
             .filter(holder -> holder.node().isInMaintenanceFor(view.getChain().logId()))
+            .filter(holder -> !holder.node().node().draining())
             .filter(
                 holder ->
                     health.getRetainedMembers().stream()

@@ -119,7 +119,7 @@ class SyncingHeadScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void keepsIncompleteHeadWhileTheOnlyCompleteMemberMustLeave() {
+  void keepsEpochWhileOnlyCompleteMemberHasFullDisk() {
     startChain(2);
     appendPastCache();
     blockCopies();
@@ -133,8 +133,8 @@ class SyncingHeadScenarioTest extends Scenario {
     nodeA.fillDisk(100_000);
     runFor(5_000);
 
-    assertThat(getMembers()).containsExactly(nodeB, nodeA);
-    assertThat(getChain().epoch()).isEqualTo(epoch + 1);
+    assertThat(getMembers()).containsExactly(nodeA, nodeB);
+    assertThat(getChain().epoch()).isEqualTo(epoch);
     assertRecovery();
   }
 
