@@ -4,7 +4,6 @@ import static io.chainlog.cluster.ChainConfiguration.LARGE_EPOCH;
 import static io.chainlog.cluster.ChainConfiguration.MIN_HISTORY_EPOCH_GAP;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainlog.cluster.admin.AdminRequest;
 import org.junit.jupiter.api.Test;
 
 /** The gaps between a log's histories, on which Kafka's leader epochs rely. */

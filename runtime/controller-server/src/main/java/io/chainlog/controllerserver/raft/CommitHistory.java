@@ -1,10 +1,10 @@
 package io.chainlog.controllerserver.raft;
 
-import java.util.OptionalLong;
 import io.chainlog.controllerserver.filter.EntryId;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**

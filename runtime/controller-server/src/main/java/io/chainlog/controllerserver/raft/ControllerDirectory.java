@@ -170,8 +170,7 @@ public final class ControllerDirectory implements Closeable {
       if (!empty && !hasIdentity && hasPeers) {
         throw new DamagedLogException("the identity file is missing or damaged");
       }
-      Optional<SegmentDamage> segmentDamage =
-          hasPeers ? Optional.empty() : findDamagedSegment();
+      Optional<SegmentDamage> segmentDamage = hasPeers ? Optional.empty() : findDamagedSegment();
       if (segmentDamage.isPresent()) {
         throw new DamagedLogException(
             segmentDamage.get()
@@ -194,8 +193,7 @@ public final class ControllerDirectory implements Closeable {
       LOGGER.warn(
           "Moved a damaged Raft log to {}; peers refill it: {}", target, damage.getMessage());
     }
-    if (hasPeers
-        && (findDamagedSegment().isPresent() || verifyLog().equals(EntryId.NONE))) {
+    if (hasPeers && (findDamagedSegment().isPresent() || verifyLog().equals(EntryId.NONE))) {
       DurableFiles.writeFile(root.resolve(REFILL_MARKER), new byte[0]);
       cutDamagedSuffix();
     }

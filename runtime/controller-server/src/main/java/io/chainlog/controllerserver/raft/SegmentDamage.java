@@ -91,7 +91,8 @@ record SegmentDamage(Path segment, int intactLength) {
   private static boolean hasZeroSector(byte[] content, int start, int end) {
     for (int from = start, to; from < end; from = to) {
       to = (from / SECTOR_BYTES + 1) * SECTOR_BYTES;
-      if (to <= content.length && Arrays.equals(content, from, to, new byte[to - from], 0, to - from)) {
+      if (to <= content.length
+          && Arrays.equals(content, from, to, new byte[to - from], 0, to - from)) {
         return true;
       }
     }

@@ -94,7 +94,8 @@ class DamagedDirectoryTest {
   /** The stored commit history shows whether the command with the lost sector was synced. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void treatsZeroSectorAsTornWriteOnlyAfterStoredCommits(boolean isCommitStored) throws IOException {
+  void treatsZeroSectorAsTornWriteOnlyAfterStoredCommits(boolean isCommitStored)
+      throws IOException {
     try (var group = new TestGroup(root, 1)) {
       group.startAll();
       group.commitCommands(3);
@@ -113,7 +114,8 @@ class DamagedDirectoryTest {
         Files.write(historyFile, earlierHistory);
       }
 
-      try (var directory = ControllerDirectory.openDirectory(group.getDirectory("c0"), "c0", true)) {
+      try (var directory =
+          ControllerDirectory.openDirectory(group.getDirectory("c0"), "c0", true)) {
         assertThat(directory.isRefilling()).isEqualTo(isCommitStored);
       }
     }
