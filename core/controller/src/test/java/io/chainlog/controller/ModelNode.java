@@ -105,6 +105,7 @@ final class ModelNode implements PollConnection {
   private List<Suspicion> suspicions = List.of();
   private long msSincePoll;
   private boolean isPollDue;
+  List<String> haltedControllerAddresses = List.of();
   private boolean catalogRequested;
 
   ModelNode(ModelCluster cluster, String id) {
@@ -155,6 +156,9 @@ final class ModelNode implements PollConnection {
   public void sendReply(PollReply reply) {
     if (!running || paused || cutOffFromController) {
       return;
+    }
+    if (reply instanceof PollReply.Halted halted) {
+      haltedControllerAddresses = halted.controllerAddresses();
     }
     catalogRequested = reply instanceof PollReply.Halted halted && halted.needsCatalog();
     if (reply instanceof PollReply.Rejected rejected

@@ -217,6 +217,16 @@ class RestoreTest {
   }
 
   @Test
+  void sendsControllerAddressesDuringAHalt() {
+    head.killProcess();
+    restoreControllers(oldSnapshot);
+
+    assertThat(middle.haltedControllerAddresses)
+        .isNotEmpty()
+        .isEqualTo(cluster.getStatus().controllers().stream().map(status -> status.address()).toList());
+  }
+
+  @Test
   void staysHaltedAfterLeaderAndInformedNodesFail() {
     head.killProcess();
     cluster.waitUntilChain(3000, middle, tail, spare);

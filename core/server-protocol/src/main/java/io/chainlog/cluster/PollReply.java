@@ -1,5 +1,6 @@
 package io.chainlog.cluster;
 
+import java.util.List;
 import io.chainlog.cluster.wire.Tag;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +33,11 @@ public sealed interface PollReply {
   /**
    * The leader decides and confirms nothing, because its table may be stale or the process has
    * another history. With {@code needsCatalog}, the next poll carries the node's catalog.
+   *
+   * @param controllerAddresses those of a halted leader's group, which can change during the halt
    */
   @Tag(4)
-  record Halted(boolean needsCatalog, long clusterId) implements PollReply {}
+  record Halted(boolean needsCatalog, long clusterId, List<String> controllerAddresses) implements PollReply {}
 
   /** The process will never be registered. */
   sealed interface Rejection extends PollReply {

@@ -23,6 +23,7 @@ import io.chainlog.transport.security.SecurityConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.chainlog.cluster.PollReply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,6 +56,16 @@ class NodeServerTest {
     try (SocketTestClient reader = cluster.connectClient("tail", "")) {
       var entries = (Response.Entries) reader.exchangeRequest(new Request.Read(1, LOG_ID, 0, 5, 1));
       assertThat(entries.batches().getFirst().getBytes()).endsWith(append.entry());
+    }
+  }
+
+  @Test
+  void pollsControllerThatJoinsDuringAHalt() throws IOException {
+    try (var addedController = new TestController(cluster.security)) {
+      cluster.controller.haltedReply =
+          new PollReply.Halted(false, 0, List.of(addedController.getAddress()));
+
+      await().until(() -> addedController.getPolls().containsKey("head"));
     }
   }
 

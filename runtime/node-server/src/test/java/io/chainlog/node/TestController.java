@@ -27,6 +27,9 @@ final class TestController extends ScriptedController {
   volatile long topicGeneration;
   volatile String relayOnlyReason = "";
 
+  /** If set, the reply to every poll. */
+  volatile PollReply.Halted haltedReply;
+
   /** How far the cluster time is ahead of this machine's wall clock. */
   volatile long clusterTimeOffsetMs;
 
@@ -44,6 +47,9 @@ final class TestController extends ScriptedController {
 
   @Override
   protected void sendMessage(Channel channel, ControlMessage message) {
+    if (haltedReply != null && message instanceof ControlMessage.PollResponse) {
+      message = new ControlMessage.PollResponse(haltedReply);
+    }
     if (!relayOnlyReason.isEmpty()
         && message instanceof ControlMessage.PollResponse(_, PollReply.Accepted accepted)) {
       message =

@@ -1,5 +1,7 @@
 package io.chainlog.controller.admin;
 
+import java.util.function.Supplier;
+import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
@@ -111,7 +113,7 @@ public final class StaleStateGuard {
    *
    * @param hasOtherLiveOwner whether another process with this node id is registered and polls
    */
-  public @Nullable PollReply examinePoll(Poll poll, boolean hasOtherLiveOwner, long nowMs) {
+  public @Nullable PollReply examinePoll(Poll poll, boolean hasOtherLiveOwner, Supplier<List<ControllerStatus>> controllers, long nowMs) {
     NodeIdentity identity = poll.node().identity();
     HistoryConflict conflict = HistoryConflict.findConflict(state, poll);
     boolean wasHalted = isHalted();
@@ -135,7 +137,7 @@ public final class StaleStateGuard {
     followTransition(wasHalted, nowMs);
     if (isHalted()) {
       return new PollReply.Halted(
-          observations.recordObservation(poll, conflict, nowMs), state.getSettings().clusterId());
+          observations.recordObservation(poll, conflict, nowMs), state.getSettings().clusterId(), controllers.get().stream().map(ControllerStatus::address).toList());
     }
     if (conflict == null) {
       return null;
@@ -145,7 +147,7 @@ public final class StaleStateGuard {
         state.getLogIds().isEmpty() || (areMostPollersForeign && mayBeOriginal(poll.node()));
     return observations.hasObservedNodes(nowMs) && !mayBeNeeded
         ? new PollReply.Rejected(identity.incarnation(), conflict.formatRejection())
-        : new PollReply.Halted(false, state.getSettings().clusterId());
+        : new PollReply.Halted(false, state.getSettings().clusterId(), List.of());
   }
 
   /**

@@ -228,6 +228,12 @@ final class ControllerPoller {
     }
   }
 
+  /** A halted leader may have another history, so its list does not replace the known one. */
+  void addControllerAddresses(List<String> addresses) {
+    controllerAddresses =
+        Stream.concat(controllerAddresses.stream(), addresses.stream()).distinct().toList();
+  }
+
   /** The configured list may lack {@code address}, if it is the replacement of a controller. */
   void handleLeaderHint(String address) {
     if (!address.isEmpty()) {

@@ -203,6 +203,7 @@ public final class NodeCore {
         catalogRequested = halted.needsCatalog();
         leaderHalted = true;
         haltedClusterId = halted.clusterId();
+        poller.addControllerAddresses(halted.controllerAddresses());
         poller.handleConfirmation(controllerAddress, 0);
       }
       case PollReply.NotLeader notLeader -> {
