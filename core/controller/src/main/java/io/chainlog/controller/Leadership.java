@@ -155,7 +155,11 @@ final class Leadership {
     PollReply refusal =
         rejection != null
             ? rejection
-            : guard.examinePoll(poll, registry.hasOtherLiveOwner(identity, nowMs), environment::getControllers, nowMs);
+            : guard.examinePoll(
+                poll,
+                registry.hasOtherLiveOwner(identity, nowMs),
+                environment::getControllers,
+                nowMs);
     followHalt(nowMs);
     if (refusal instanceof PollReply.Rejection rejected) {
       if (!pendingRejections.containsKey(identity)) {

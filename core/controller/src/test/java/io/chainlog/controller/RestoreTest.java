@@ -223,7 +223,8 @@ class RestoreTest {
 
     assertThat(middle.haltedControllerAddresses)
         .isNotEmpty()
-        .isEqualTo(cluster.getStatus().controllers().stream().map(status -> status.address()).toList());
+        .isEqualTo(
+            cluster.getStatus().controllers().stream().map(status -> status.address()).toList());
   }
 
   @Test

@@ -1,7 +1,7 @@
 package io.chainlog.cluster;
 
-import java.util.List;
 import io.chainlog.cluster.wire.Tag;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A message from a controller to a node. */
@@ -37,7 +37,8 @@ public sealed interface PollReply {
    * @param controllerAddresses those of a halted leader's group, which can change during the halt
    */
   @Tag(4)
-  record Halted(boolean needsCatalog, long clusterId, List<String> controllerAddresses) implements PollReply {}
+  record Halted(boolean needsCatalog, long clusterId, List<String> controllerAddresses)
+      implements PollReply {}
 
   /** The process will never be registered. */
   sealed interface Rejection extends PollReply {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -23,7 +24,6 @@ import io.chainlog.transport.security.SecurityConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.chainlog.cluster.PollReply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

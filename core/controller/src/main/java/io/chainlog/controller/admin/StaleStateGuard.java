@@ -1,11 +1,10 @@
 package io.chainlog.controller.admin;
 
-import java.util.function.Supplier;
-import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.controller.admin.NodeObservations.Observation;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.state.Change;
@@ -19,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,7 +113,11 @@ public final class StaleStateGuard {
    *
    * @param hasOtherLiveOwner whether another process with this node id is registered and polls
    */
-  public @Nullable PollReply examinePoll(Poll poll, boolean hasOtherLiveOwner, Supplier<List<ControllerStatus>> controllers, long nowMs) {
+  public @Nullable PollReply examinePoll(
+      Poll poll,
+      boolean hasOtherLiveOwner,
+      Supplier<List<ControllerStatus>> controllers,
+      long nowMs) {
     NodeIdentity identity = poll.node().identity();
     HistoryConflict conflict = HistoryConflict.findConflict(state, poll);
     boolean wasHalted = isHalted();
@@ -137,7 +141,9 @@ public final class StaleStateGuard {
     followTransition(wasHalted, nowMs);
     if (isHalted()) {
       return new PollReply.Halted(
-          observations.recordObservation(poll, conflict, nowMs), state.getSettings().clusterId(), controllers.get().stream().map(ControllerStatus::address).toList());
+          observations.recordObservation(poll, conflict, nowMs),
+          state.getSettings().clusterId(),
+          controllers.get().stream().map(ControllerStatus::address).toList());
     }
     if (conflict == null) {
       return null;
