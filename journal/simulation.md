@@ -248,7 +248,7 @@ All 47 patches were caught at 13ae4f68. The first 46 were also caught at 37d1281
 `delete-without-confirmation`, `give-gap-last-held-timestamp`, `ignore-predecessor`, `keep-age-limit-after-restore`, `serve-regained-lost-entry` and `skip-lease-wait-after-recovery`.
 Six were caught by seeds alone. Five of them fail within 500 seeds. `accept-misdirected-batch` first failed at seed 3,255, so it got a scenario.
 
-At 2dd862d5, 48 of the 49 patches were caught: 32 within 150 seeds, 15 more by a scenario, and `skip-directory-sync` by no scenario and first at seed 750, so it got one.
+At 2dd862d5, 47 of the 48 patches were caught: 31 within 150 seeds, 15 more by a scenario, and `skip-directory-sync` by no scenario and first at seed 750, so it got one.
 `give-gap-last-held-timestamp` passed its scenario, because a skip now raises the log's last timestamp, so the patch no longer did what its name says. It now removes that step too, and the scenario fails.
 
 The scenario tests take about 140 s in one JVM. Eight Surefire forks took as long on eight cores, probably because each compiles the same code.
