@@ -27,5 +27,8 @@
   | 9,000 | 7,186; 8,435; no report | 5,556; 5,781; 8,020 |
   | 13,000 | 769; 5,760; 8,097 | 3,682; 8,236; no report |
 
+- **Third attempt:** After two handovers within 15 s, followers ignored late clients for 60 s. At 11,000/s on that machine, all appends finished in 1 of 6 runs, against 0 of 12 before, so it was not kept.
+  With late clients ignored altogether, they finished in 4 of 6. So the first loop matters, but that variant keeps a head that no client reaches. A fix needs evidence that tells such a head from a busy one.
+  Most of these runs were behind even before the first fault.
 - **Test:** Expected to fail: `DetectionScenarioTest.keepsHeadUntilTheBacklogOfAReconnectStormHasDrained` and `keepsHeadThatLooksUpTheResentAppendsOfAReconnectStorm`
   for the first loop, and `ReconnectStormTest.backsOffItsOtherRequestsWhileABacklogLasts` for the second.
