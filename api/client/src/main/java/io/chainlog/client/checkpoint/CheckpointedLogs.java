@@ -82,9 +82,16 @@ final class CheckpointedLogs {
                     ? CompletableFuture.completedFuture(
                         new CompletedPosition(
                             entry.get().getNextPosition(), entry.get().getEpoch()))
-                    : reader
-                        .findPosition(log, offset)
-                        .thenApply(position -> new CompletedPosition(position, 0)));
+                    : findPositionAfterRemovedEntry(reader, log, offset));
+  }
+
+  /** The log's epoch stands in for the entry's. It is read first, so it precedes any later loss. */
+  private static CompletableFuture<CompletedPosition> findPositionAfterRemovedEntry(
+      ChainlogClient reader, LogName log, long offset) {
+    return reader
+        .getRoutes(log.topic())
+        .thenApply(routes -> log.index() < routes.size() ? routes.get(log.index()).epoch() : 0)
+        .thenCompose(epoch -> reader.findPosition(log, offset).thenApply(position -> new CompletedPosition(position, epoch)));
   }
 
   /**

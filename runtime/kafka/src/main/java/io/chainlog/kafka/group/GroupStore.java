@@ -38,6 +38,15 @@ final class GroupStore {
   /** Longer than a failover. An unreadable log delays the offsets of the others by this much. */
   static final long VERIFICATION_TIMEOUT_MS = 2000;
 
+  /** The lowest offset that a commit may have. */
+  static final long EARLIEST_OFFSET = -2;
+
+  /**
+   * Marks a commit of -1, because a checkpoint cannot be removed. A consumer then applies its own
+   * reset policy, as with Kafka.
+   */
+  static final String NO_OFFSET_METADATA = "chainlog:no-offset";
+
   /**
    * {@code leaderEpoch} is that of the consumer's last record, or {@link LeaderEpochs#NO_EPOCH}.
    */
@@ -137,7 +146,7 @@ final class GroupStore {
         lastWrite == null ? writeSnapshot(lastSnapshot) : lastWrite;
     CompletableFuture<Void> completion =
         runAfterCommit(
-            offsets, () -> takeover.thenCompose(_ -> verifyAndSave(offsets, value, isMember)));
+            offsets, () -> takeover.thenCompose(_ -> resolveOffset(log, value)).thenCompose(resolved -> verifyAndSave(offsets, resolved, isMember)));
     offsets.lastCommit = new Commit(value, completion);
     return completion;
   }
@@ -175,6 +184,21 @@ final class GroupStore {
       offsetsByLog.put(log, offsets);
     }
     return offsets;
+  }
+
+  /** kafkajs resets an offset by committing -2 for the log's start, or -1 for none. */
+  private CompletableFuture<CommittedOffset> resolveOffset(LogName log, CommittedOffset value) {
+    if (value.offset() >= 0) {
+      return CompletableFuture.completedFuture(value);
+    }
+    return client
+        .getOffsetRange(log)
+        .thenApplyAsync(
+            range ->
+                value.offset() == EARLIEST_OFFSET
+                    ? new CommittedOffset(range.startOffset(), LeaderEpochs.NO_EPOCH, value.metadata())
+                    : new CommittedOffset(range.latestOffset(), LeaderEpochs.NO_EPOCH, NO_OFFSET_METADATA),
+            loop);
   }
 
   /**

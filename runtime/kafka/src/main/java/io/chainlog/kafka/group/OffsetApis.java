@@ -144,7 +144,7 @@ public final class OffsetApis {
     int leaderEpoch = LeaderEpochs.normalizeEpoch(partition.committedLeaderEpoch());
     boolean isOfDeletedTopic =
         leaderEpoch != LeaderEpochs.NO_EPOCH && LeaderEpochs.toChainEpoch(logId, leaderEpoch) < 1;
-    if (partition.committedOffset() < 0 || isOfDeletedTopic) {
+    if (partition.committedOffset() < GroupStore.EARLIEST_OFFSET || isOfDeletedTopic) {
       throw Errors.OFFSET_OUT_OF_RANGE.exception();
     }
     if (exceedsLeaderEpoch(exchange.getView(), log, leaderEpoch)) {
@@ -370,6 +370,9 @@ public final class OffsetApis {
   /** With the epoch, the consumer notices a data loss even before its first record. */
   private static OffsetFetchResponsePartition describeOffset(
       KafkaExchange exchange, LogName log, CheckpointRecord record) {
+    if (record.metadata().equals(GroupStore.NO_OFFSET_METADATA)) {
+      return describeAbsentOffset(Errors.NONE.code());
+    }
     int leaderEpoch = LeaderEpochs.toLeaderEpoch(getLogId(exchange, log), record.epoch());
     // A consumer ignores metadata whose epoch is below that of its offset.
     boolean isUsable = record.epoch() > 0 && leaderEpoch <= exchange.getView().findLeaderEpoch(log);
