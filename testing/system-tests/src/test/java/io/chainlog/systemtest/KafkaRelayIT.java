@@ -40,6 +40,9 @@ final class KafkaRelayIT {
                 .setServesKafka(true)
                 .build());
     member = Clusters.fetchWholeChain(cluster).getFirst();
+    // A member that stops would otherwise hand its log over to the relay.
+    LocalProcess relay = cluster.getNodes().get(1 - cluster.getNodes().indexOf(member));
+    Cli.createCli(cluster).runCommand("node drain " + relay.getId() + " --yes").assertSuccess();
     appendValues("kept");
     member.killProcess();
     Path file = member.getConfigurationFile();
@@ -80,15 +83,9 @@ final class KafkaRelayIT {
     appendValues("before", "lost-value", "after");
     try (var consumer = createConsumer("none")) {
       assertThat(pollValuesUntil(consumer, "after")).hasSize(4);
-      // Without the controller, the member stops cleanly but cannot hand its log over.
-      LocalProcess controller = cluster.getControllers().getFirst();
-      controller.killProcess();
-      cluster.getNodes().forEach(LocalProcess::stopProcess);
-      for (LocalProcess node : cluster.getNodes()) {
-        Clusters.corruptValue(node.getDataDirectory(), "lost-value");
-      }
-      controller.startProcess();
-      cluster.getNodes().forEach(LocalProcess::startProcess);
+      member.stopProcess();
+      Clusters.corruptValue(member.getDataDirectory(), "lost-value");
+      member.startProcess();
       acceptDataLoss("--lost-entries 1");
       appendValues("new");
 
