@@ -1,5 +1,7 @@
 package io.chainlog.kafka.group;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -11,20 +13,19 @@ import java.util.regex.Pattern;
 final class StaticMemberIds {
   private static final Pattern SEQUENCE_SUFFIX = Pattern.compile("_(\\d{1,18})$");
 
-  /** Keeps sequences above those of removed members, which no snapshot has. */
-  private static final long SEQUENCES_PER_GENERATION = 1_000_000;
-
   private long lastSequence;
 
   StaticMemberIds(GroupSnapshot snapshot) {
     lastSequence =
         snapshot.members().stream()
             .mapToLong(member -> parseSequence(member.memberId()))
-            .reduce(snapshot.generation() * SEQUENCES_PER_GENERATION, Math::max);
+            .reduce(0, Math::max);
   }
 
   String issueId(String instanceId) {
-    return instanceId + "-" + UUID.randomUUID() + "_" + ++lastSequence;
+    // The clock orders the ids that the snapshot lacks: of removed members, and of pending writes.
+    lastSequence = Math.max(lastSequence + 1, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+    return instanceId + "-" + UUID.randomUUID() + "_" + lastSequence;
   }
 
   static boolean isIssuedAfter(String memberId, String otherMemberId) {

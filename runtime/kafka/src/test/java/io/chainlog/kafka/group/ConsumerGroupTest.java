@@ -151,6 +151,21 @@ class ConsumerGroupTest {
   }
 
   @Test
+  void letsAStaticMemberJoinAgainIfAnEarlierAttemptIsStoredLate() {
+    createStableGroup("instance-1");
+    group = loadGroup();
+    var _ = joinGroup("", "instance-1");
+    group = loadGroup();
+    topics = List.of("parcels", "invoices");
+    String unstoredId = joinGroup("", "instance-1").resultNow().memberId();
+
+    completeWrites();
+    group = loadGroup();
+
+    assertRefusal(() -> group.checkCommit(unstoredId, "instance-1", 2), Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  @Test
   void fencesARemovedStaticMemberWhoseSuccessorJoinedAtAnotherCoordinator() {
     String removedId = createStableGroup("instance-1").memberId();
     var restart = joinGroup("", "instance-1");
