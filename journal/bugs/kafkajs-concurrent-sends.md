@@ -5,5 +5,6 @@
 - **Cause:** `src/producer/sendMessages.js` of 2.2.4 numbers a call inside each attempt, under a lock of the broker. After a failure it takes the sequences back and releases the lock, and the call retries after its own random delay (`src/retry/index.js`). Whichever call runs next gets those sequences.
 - **Why no server can fix it:** Let A be called before B, and let A's request be lost with its node. If B retries first, the other nodes receive B with sequence n, then A with n + 1. They receive the same from an application that calls B first: a default timestamp is taken when a request is encoded. One of the two applications gets the wrong order. Refusing B only makes both draw new delays.
 - **The failed calls:** If A was stored in some partitions, B reuses its sequences there and is refused, but is stored in the others. Each call then conflicts in some partition at every retry. Acknowledging it would lose records, and storing it under other ids would end its deduplication. The failure is reported, and no acknowledged record was missing.
+- **Repetition, by reading only:** If B still waits at the old leader, A retries at the new one with the sequence after B's. If A was stored, its retry then looks like a new, equal call.
 - **Considered:** One constant broker id for the single leader would give kafkajs one lock. The retries would still be in random order.
 - **Test:** `KafkaJsIT.keepsTheOrderOfConcurrentCallsDuringWhichALeaderFails` is expected to fail.
