@@ -34,15 +34,24 @@ final class KafkaOffsetResetIT {
 
   @BeforeEach
   void startClusterWithTrimmedLog() {
-    cluster = LocalCluster.startCluster(Clusters.createOptions(directory, 1, 1).setControllerCount(1).setServesKafka(true).build());
+    cluster =
+        LocalCluster.startCluster(
+            Clusters.createOptions(directory, 1, 1)
+                .setControllerCount(1)
+                .setServesKafka(true)
+                .build());
     Cli cli = Cli.createCli(cluster);
-    cli.runCommand("topic create checkpoints --logs 1 --chain-length 1 --min-chain-length 1").assertSuccess();
+    cli.runCommand("topic create checkpoints --logs 1 --chain-length 1 --min-chain-length 1")
+        .assertSuccess();
     cli.runCommand("append --log 0", Clusters.createInput(3)).assertSuccess();
     cli.runCommand("append --log 0", Clusters.createInput(2)).assertSuccess();
     Clusters.createWait("the trim")
         .untilAsserted(() -> cli.runCommand("log trim --log 0 --before 3 --yes").assertSuccess());
     Clusters.createWait("the new start offset")
-        .until(() -> cli.runCommand("latest --log 0 --json").parseJson().get("start_offset").asLong() == 3);
+        .until(
+            () ->
+                cli.runCommand("latest --log 0 --json").parseJson().get("start_offset").asLong()
+                    == 3);
   }
 
   @AfterEach
@@ -56,7 +65,8 @@ final class KafkaOffsetResetIT {
   void resetsAnOffsetWithTheNegativeCommitsOfKafkaJs() throws IOException {
     try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
       for (long offset : List.of(1, -2, 5, -1, 5, -2)) {
-        assertThat(commitAndFetchOffset(socket, offset).committedOffset()).isEqualTo(offset == -2 ? 3 : offset);
+        assertThat(commitAndFetchOffset(socket, offset).committedOffset())
+            .isEqualTo(offset == -2 ? 3 : offset);
       }
       assertThat(commitOffset(socket, -3)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
     }
@@ -69,11 +79,20 @@ final class KafkaOffsetResetIT {
     }
   }
 
-  private static OffsetFetchResponsePartition commitAndFetchOffset(KafkaSocket socket, long offset) throws IOException {
-    assertThat(commitOffset(socket, offset)).as("commit of offset=%d", offset).isEqualTo(Errors.NONE);
+  private static OffsetFetchResponsePartition commitAndFetchOffset(KafkaSocket socket, long offset)
+      throws IOException {
+    assertThat(commitOffset(socket, offset))
+        .as("commit of offset=%d", offset)
+        .isEqualTo(Errors.NONE);
     var topic = new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0));
     var request = new OffsetFetchRequestData().setGroupId(GROUP_ID).setTopics(List.of(topic));
-    var partition = socket.callApi(request, 5, new OffsetFetchResponseData()).topics().getFirst().partitions().getFirst();
+    var partition =
+        socket
+            .callApi(request, 5, new OffsetFetchResponseData())
+            .topics()
+            .getFirst()
+            .partitions()
+            .getFirst();
     assertThat(partition.errorCode()).isZero();
     assertThat(partition.metadata()).isEmpty();
     return partition;
@@ -87,7 +106,15 @@ final class KafkaOffsetResetIT {
     var request = new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(topic));
     return Clusters.createWait("the result of the commit")
         .until(
-            () -> Errors.forCode(socket.callApi(request, 5, new OffsetCommitResponseData()).topics().getFirst().partitions().getFirst().errorCode()),
+            () ->
+                Errors.forCode(
+                    socket
+                        .callApi(request, 5, new OffsetCommitResponseData())
+                        .topics()
+                        .getFirst()
+                        .partitions()
+                        .getFirst()
+                        .errorCode()),
             error -> !(error.exception() instanceof RetriableException));
   }
 }

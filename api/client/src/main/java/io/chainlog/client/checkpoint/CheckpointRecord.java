@@ -20,7 +20,8 @@ import java.util.Optional;
  * @param generation rises at each reset and each move backwards
  * @param metadata the application's text, or empty
  * @param epoch that of the entry before {@code position}, or 0 if it is unknown. If {@code
- *     position} has no fingerprint, or that entry was removed before the save, it is an upper bound.
+ *     position} has no fingerprint, or that entry was removed before the save, it is an upper
+ *     bound.
  */
 public record CheckpointRecord(
     long requestId, ReadPosition position, long generation, String metadata, long epoch) {

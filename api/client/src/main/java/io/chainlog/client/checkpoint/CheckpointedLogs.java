@@ -91,7 +91,11 @@ final class CheckpointedLogs {
     return reader
         .getRoutes(log.topic())
         .thenApply(routes -> log.index() < routes.size() ? routes.get(log.index()).epoch() : 0)
-        .thenCompose(epoch -> reader.findPosition(log, offset).thenApply(position -> new CompletedPosition(position, epoch)));
+        .thenCompose(
+            epoch ->
+                reader
+                    .findPosition(log, offset)
+                    .thenApply(position -> new CompletedPosition(position, epoch)));
   }
 
   /**

@@ -146,7 +146,11 @@ final class GroupStore {
         lastWrite == null ? writeSnapshot(lastSnapshot) : lastWrite;
     CompletableFuture<Void> completion =
         runAfterCommit(
-            offsets, () -> takeover.thenCompose(_ -> resolveOffset(log, value)).thenCompose(resolved -> verifyAndSave(offsets, resolved, isMember)));
+            offsets,
+            () ->
+                takeover
+                    .thenCompose(_ -> resolveOffset(log, value))
+                    .thenCompose(resolved -> verifyAndSave(offsets, resolved, isMember)));
     offsets.lastCommit = new Commit(value, completion);
     return completion;
   }
@@ -196,8 +200,10 @@ final class GroupStore {
         .thenApplyAsync(
             range ->
                 value.offset() == EARLIEST_OFFSET
-                    ? new CommittedOffset(range.startOffset(), LeaderEpochs.NO_EPOCH, value.metadata())
-                    : new CommittedOffset(range.latestOffset(), LeaderEpochs.NO_EPOCH, NO_OFFSET_METADATA),
+                    ? new CommittedOffset(
+                        range.startOffset(), LeaderEpochs.NO_EPOCH, value.metadata())
+                    : new CommittedOffset(
+                        range.latestOffset(), LeaderEpochs.NO_EPOCH, NO_OFFSET_METADATA),
             loop);
   }
 

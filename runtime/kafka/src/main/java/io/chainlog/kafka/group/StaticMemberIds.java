@@ -24,7 +24,8 @@ final class StaticMemberIds {
 
   String issueId(String instanceId) {
     // The clock orders the ids that the snapshot lacks: of removed members, and of pending writes.
-    lastSequence = Math.max(lastSequence + 1, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+    lastSequence =
+        Math.max(lastSequence + 1, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     return instanceId + "-" + UUID.randomUUID() + "_" + lastSequence;
   }
 
