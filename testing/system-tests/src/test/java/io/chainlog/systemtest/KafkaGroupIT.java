@@ -1,5 +1,11 @@
 package io.chainlog.systemtest;
 
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -116,7 +122,6 @@ final class KafkaGroupIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "groups-without-controllers", message = "error of FindCoordinator")
   void findsACoordinatorAsSoonAsTheControllersAreDown() throws Exception {
     var _ = commitAndKillController();
 
@@ -125,6 +130,41 @@ final class KafkaGroupIT {
       assertThat(socket.callApi(request, 0, new FindCoordinatorResponseData()).errorCode())
           .as("error of FindCoordinator")
           .isZero();
+    }
+  }
+
+  @Test
+  void listsGroupsWithoutTheControllers() throws Exception {
+    var _ = commitAndKillController();
+
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
+      ListGroupsResponseData response =
+          Clusters.createWait("a listing without an error")
+              .pollDelay(Duration.ZERO)
+              .until(
+                  () -> socket.callApi(new ListGroupsRequestData(), 0, new ListGroupsResponseData()),
+                  listing -> listing.errorCode() == 0);
+      assertThat(response.groups()).hasSize(1);
+    }
+  }
+
+  @Test
+  void holdsACommitOfLibrdkafkaUntilTheControllersReturn() throws Exception {
+    LocalProcess controller = commitAndKillController();
+    var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(2);
+    var topic = new OffsetCommitRequestData.OffsetCommitRequestTopic().setName(PARTITION.topic()).setPartitions(List.of(partition));
+
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
+      socket.callApi(
+          new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2.0.2"),
+          3, new ApiVersionsResponseData());
+      var lookup = new FindCoordinatorRequestData().setKey("billing");
+      Clusters.createWait("a coordinator")
+          .until(() -> socket.callApi(lookup, 0, new FindCoordinatorResponseData()).errorCode() == 0);
+      socket.sendRequest(new OffsetCommitRequestData().setGroupId("billing").setTopics(List.of(topic)), 2);
+      controller.startProcess();
+
+      assertThat(socket.readResponse(2, new OffsetCommitResponseData()).topics().getFirst().partitions().getFirst().errorCode()).isZero();
     }
   }
 

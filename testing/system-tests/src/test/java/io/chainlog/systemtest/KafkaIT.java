@@ -482,7 +482,6 @@ final class KafkaIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "kafka-6", message = "records of the available log")
   void startsKcatWhileOneOfItsLogsIsUnavailable() throws Exception {
     String unavailableTopic = createUnavailablePartition().topic();
 
@@ -495,6 +494,28 @@ final class KafkaIT {
           .content()
           .as("records of the available log")
           .isNotEmpty();
+    } finally {
+      kcat.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void assignsAWithheldLogWhenItReturnsAfterARestartOfTheCoordinator() throws Exception {
+    String unavailableTopic = createUnavailablePartition().topic();
+    Path output = directory.resolve("kcat.out");
+
+    Process kcat =
+        startKcat("-G billing -u -E -X auto.offset.reset=earliest default " + unavailableTopic, "");
+    try {
+      Clusters.createWait("a record of the available log").until(() -> Files.size(output) > 0);
+      cluster.getNodes().forEach(LocalProcess::killProcess);
+      cluster.getNodes().forEach(LocalProcess::startProcess);
+      try (var producer = createProducer(Map.of())) {
+        producer.send(new ProducerRecord<>(unavailableTopic, "returned")).get();
+      }
+
+      Clusters.createWait("a record of the withheld log")
+          .until(() -> Files.readString(output).contains("returned"));
     } finally {
       kcat.destroyForcibly().waitFor();
     }

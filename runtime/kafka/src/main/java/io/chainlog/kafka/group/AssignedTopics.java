@@ -1,5 +1,7 @@
 package io.chainlog.kafka.group;
 
+import org.apache.kafka.common.protocol.MessageUtil;
+import io.chainlog.client.LogName;
 import io.chainlog.kafka.server.BoundedReader;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -15,15 +17,38 @@ final class AssignedTopics {
 
   /** Returns none for an empty assignment, or one of another protocol. */
   static List<String> listTopics(byte[] assignment) {
+    return decodeAssignment(assignment).assignedPartitions().stream()
+        .map(ConsumerProtocolAssignment.TopicPartition::topic)
+        .toList();
+  }
+
+  /** Returns none if the assignor has added data of its own, which may refer to the partitions. */
+  static List<LogName> listRemovableLogs(byte[] assignment) {
+    ConsumerProtocolAssignment decoded = decodeAssignment(assignment);
+    if (decoded.userData() != null && decoded.userData().hasRemaining()) {
+      return List.of();
+    }
+    return decoded.assignedPartitions().stream()
+        .flatMap(topic -> topic.partitions().stream().map(index -> new LogName(topic.topic(), index)))
+        .toList();
+  }
+
+  static byte[] removeLogs(byte[] assignment, Set<LogName> logs) {
+    ConsumerProtocolAssignment decoded = decodeAssignment(assignment);
+    for (ConsumerProtocolAssignment.TopicPartition topic : decoded.assignedPartitions()) {
+      topic.partitions().removeIf(index -> logs.contains(new LogName(topic.topic(), index)));
+    }
+    decoded.assignedPartitions().removeIf(topic -> topic.partitions().isEmpty());
+    return MessageUtil.toVersionPrefixedBytes((short) 0, decoded);
+  }
+
+  private static ConsumerProtocolAssignment decodeAssignment(byte[] assignment) {
     try {
       var input = new BoundedReader(ByteBuffer.wrap(assignment));
       input.readShort(); // Every version starts with the fields of version 0.
-      return new ConsumerProtocolAssignment(input, (short) 0)
-          .assignedPartitions().stream()
-              .map(ConsumerProtocolAssignment.TopicPartition::topic)
-              .toList();
+      return new ConsumerProtocolAssignment(input, (short) 0);
     } catch (RuntimeException _) {
-      return List.of();
+      return new ConsumerProtocolAssignment();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.chainlog.kafka.group;
 
+import io.chainlog.client.LogName;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * EMPTY, STABLE or COMPLETING -> PREPARING   a member joins, changes, leaves or expires
+ * STABLE -> PREPARING                        a withheld log is readable
  * PREPARING -> COMPLETING or EMPTY           every member has joined again or was removed
  * COMPLETING -> STABLE                       the leader's assignment is stored
  * </pre>
@@ -74,6 +76,9 @@ final class ConsumerGroup {
   /** The deadline of each member id that was issued and has not joined yet. */
   private final Map<String, Long> issuedMemberIds = new HashMap<>();
 
+  /** The logs of the last assignment that their members were not told of. */
+  private final Set<LogName> withheldLogs;
+
   private ToLongFunction<String> topicIdFinder = _ -> -1;
   private State state;
   private int generation;
@@ -91,6 +96,7 @@ final class ConsumerGroup {
     this.groupId = snapshot.groupId();
     this.writer = writer;
     this.clockMs = clockMs;
+    withheldLogs = new HashSet<>(snapshot.withheldLogs());
     generation = snapshot.generation();
     protocolType = snapshot.protocolType();
     protocolName = snapshot.protocolName();
@@ -191,15 +197,44 @@ final class ConsumerGroup {
     if (state == State.PREPARING) {
       throw Errors.REBALANCE_IN_PROGRESS.exception();
     }
-    member.completeSync(Errors.REBALANCE_IN_PROGRESS, clockMs.getAsLong());
-    var response = new CompletableFuture<SyncGroupResponseData>();
-    member.pendingSync = response;
+    CompletableFuture<SyncGroupResponseData> response = replacePendingSync(member);
     if (state == State.STABLE) {
       member.completeSync(Errors.NONE, clockMs.getAsLong());
     } else if (member.memberId.equals(leaderId)) {
       storeAssignments(request);
     }
     return response;
+  }
+
+  /**
+   * Answers {@code request} without {@code logs}, once they are stored, so that any coordinator
+   * calls {@link #releaseLog}.
+   */
+  CompletableFuture<SyncGroupResponseData> withholdLogs(SyncGroupRequestData request, List<LogName> logs) {
+    GroupMember member =
+        getCurrentMember(request.memberId(), request.groupInstanceId(), request.generationId());
+    if (state != State.STABLE) {
+      throw Errors.REBALANCE_IN_PROGRESS.exception();
+    }
+    CompletableFuture<SyncGroupResponseData> response = replacePendingSync(member);
+    withheldLogs.addAll(logs);
+    writeSnapshot(State.STABLE, () -> {
+      if (response.equals(member.pendingSync)) {
+        member.completeSync(Errors.NONE, clockMs.getAsLong());
+      }
+    });
+    return response.thenApply(
+        data -> data.setAssignment(AssignedTopics.removeLogs(data.assignment(), Set.copyOf(logs))));
+  }
+
+  List<LogName> listWithheldLogs() {
+    return state == State.STABLE ? List.copyOf(withheldLogs) : List.of();
+  }
+
+  void releaseLog(LogName log) {
+    if (state == State.STABLE && withheldLogs.contains(log)) {
+      startRebalance();
+    }
   }
 
   Errors handleHeartbeat(HeartbeatRequestData request) {
@@ -265,6 +300,13 @@ final class ConsumerGroup {
                   .setMemberAssignment(isStable ? member.assignment : new byte[0]));
     }
     return description;
+  }
+
+  private CompletableFuture<SyncGroupResponseData> replacePendingSync(GroupMember member) {
+    member.completeSync(Errors.REBALANCE_IN_PROGRESS, clockMs.getAsLong());
+    var response = new CompletableFuture<SyncGroupResponseData>();
+    member.pendingSync = response;
+    return response;
   }
 
   private void checkJoin(JoinGroupRequestData request) {
@@ -432,6 +474,7 @@ final class ConsumerGroup {
   }
 
   private void storeAssignments(SyncGroupRequestData request) {
+    withheldLogs.clear();
     var assignments = new HashMap<String, byte[]>();
     request
         .assignments()
@@ -462,7 +505,7 @@ final class ConsumerGroup {
             protocolName,
             leaderId,
             members.values().stream().map(member -> member.createSnapshot(protocolName)).toList(),
-            consumedTopics.copyIds());
+            consumedTopics.copyIds(), List.copyOf(withheldLogs));
     writer.writeSnapshot(
         snapshot,
         () -> {

@@ -1,5 +1,7 @@
 package io.chainlog.kafka.group;
 
+import java.util.function.Consumer;
+import io.chainlog.client.LogName;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.checkpoint.CheckpointId;
@@ -51,12 +53,6 @@ public final class GroupCoordinator {
   private static final long LEADERSHIP_POLL_INTERVAL_MS = 1000;
   private static final long IDLE_TIMEOUT_MS = 60_000;
 
-  /**
-   * How long groups have no coordinator once the controllers are down. By default librdkafka defers
-   * a commit for this long without a coordinator, and fails it at once if one refuses it.
-   */
-  private static final long CONTROLLER_TIMEOUT_MS = 45_000;
-
   /** Instances that start together need one rebalance, and not a heartbeat interval for each. */
   private static final long JOIN_DELAY_MS = 500;
 
@@ -75,6 +71,7 @@ public final class GroupCoordinator {
     final ChainlogClient client;
     final CompletableFuture<LoadedGroup> group = new CompletableFuture<>();
     long lastRequestMs;
+    CompletableFuture<Void> lastProbe = CompletableFuture.allOf();
 
     /** The stored size of a group that was restored and has had no request since, or 0. */
     int restoredBytes;
@@ -101,16 +98,13 @@ public final class GroupCoordinator {
   private final Map<String, Slot> slots = new HashMap<>();
   private @Nullable CompletableFuture<ClusterView> topicCreation;
   private final GroupScanner scanner;
+  private final ControllerOutage outage;
+  private final UnreadableLogs unreadableLogs;
   private boolean isTickScheduled;
   private boolean hasEvictedSinceTick;
 
   /** Whether the view of the last request or tick was current. */
   private boolean hasControllers = true;
-
-  /** Whether the last poll found the controllers timed out and this node's chains unchanged. */
-  private boolean areChainsConfirmed;
-
-  private long controllerContactMs = getNowMs();
 
   /** The ids of the led checkpoint logs whose groups with members have been listed. */
   private List<Integer> restoredLogIds = List.of();
@@ -130,6 +124,8 @@ public final class GroupCoordinator {
     this.cluster = cluster;
     this.topicAdmin = topicAdmin;
     scanner = new GroupScanner(cluster);
+    outage = new ControllerOutage(cluster);
+    unreadableLogs = new UnreadableLogs(cluster);
   }
 
   /**
@@ -142,7 +138,7 @@ public final class GroupCoordinator {
             .startTimer(LEADERSHIP_POLL_INTERVAL_MS)
             .thenCompose(_ -> cluster.getView())
             .thenComposeAsync(
-                view -> updateConfirmation(view).thenCompose(_ -> restoreGroups(view)),
+                view -> outage.checkChains(view).thenCompose(_ -> restoreGroups(view)),
                 cluster.loop())
             .whenComplete((_, _) -> watchLeadership());
   }
@@ -162,7 +158,7 @@ public final class GroupCoordinator {
                     "chainlog does not support transactions; remove transactional.id");
               }
               checkAccess(exchange, request.key());
-              return ensureCheckpointTopic(exchange.getView());
+              return confirmView(exchange.getView()).thenCompose(this::ensureCheckpointTopic);
             })
         .thenApply(
             view ->
@@ -187,9 +183,6 @@ public final class GroupCoordinator {
   public CompletableFuture<ListGroupsResponseData> listGroups(
       KafkaExchange exchange, ListGroupsRequestData request) {
     ClusterView view = exchange.getView();
-    if (listLedLogIds(view).isEmpty()) {
-      return CompletableFuture.completedFuture(new ListGroupsResponseData());
-    }
     Predicate<ListedGroup> filter =
         group ->
             isLocalCoordinator(view, group.groupId())
@@ -197,8 +190,12 @@ public final class GroupCoordinator {
                 && (request.statesFilter().isEmpty()
                     || request.statesFilter().stream()
                         .anyMatch(group.groupState()::equalsIgnoreCase));
-    return scanner
-        .scanGroups()
+    return confirmView(view)
+        .thenCompose(
+            _ ->
+                listLedLogIds(view).isEmpty()
+                    ? CompletableFuture.completedFuture(Map.<String, GroupSummary>of())
+                    : scanner.scanGroups())
         .thenApply(
             groups ->
                 new ListGroupsResponseData()
@@ -225,6 +222,41 @@ public final class GroupCoordinator {
                 return operation.apply(group);
               });
         });
+  }
+
+  /**
+   * Completes on the loop when the controllers are back or the commit must be refused, with the
+   * latest view in {@code exchange}. {@code keepAlive} runs meanwhile, and may end the wait by
+   * throwing.
+   */
+  CompletableFuture<Void> holdCommit(
+      KafkaExchange exchange, String groupId, Consumer<ConsumerGroup> keepAlive) {
+    if (!outage.mayHoldCommit(exchange.getView())) {
+      return CompletableFuture.allOf();
+    }
+    exchange.allowWaitWithoutControllers();
+    return callGroup(
+            exchange,
+            groupId,
+            group -> {
+              keepAlive.accept(group.membership());
+              return cluster.startTimer(TICK_INTERVAL_MS);
+            })
+        .thenCompose(_ -> cluster.getView())
+        .thenComposeAsync(
+            view -> {
+              if (!exchange.getChannel().isActive()) {
+                // The client may have sent a later commit on another connection.
+                throw Errors.NOT_COORDINATOR.exception();
+              }
+              exchange.setView(view);
+              return holdCommit(exchange, groupId, keepAlive);
+            },
+            cluster.loop());
+  }
+
+  UnreadableLogs getUnreadableLogs() {
+    return unreadableLogs;
   }
 
   /**
@@ -296,14 +328,28 @@ public final class GroupCoordinator {
     return Optional.ofNullable(slots.get(groupId)).flatMap(Slot::findMembership);
   }
 
-  private CompletableFuture<Void> updateConfirmation(ClusterView view) {
-    if (view.isCurrent()) {
-      controllerContactMs = getNowMs();
+  /** Does not wait for the next poll, because clients give up after a few refusals. */
+  private CompletableFuture<ClusterView> confirmView(ClusterView view) {
+    return (outage.mayCoordinate(view) ? CompletableFuture.allOf() : outage.checkChains(view))
+        .thenApply(
+            _ -> {
+              if (!outage.mayCoordinate(view)) {
+                throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
+              }
+              return view;
+            });
+  }
+
+  private void probeWithheldLogs(Slot slot, ConsumerGroup group) {
+    List<LogName> logs = group.listWithheldLogs();
+    if (!logs.isEmpty() && slot.lastProbe.isDone()) {
+      slot.lastProbe =
+          unreadableLogs
+              .findUnreadableLogs(logs)
+              .thenAccept(
+                  unreadable ->
+                      logs.stream().filter(log -> !unreadable.contains(log)).forEach(group::releaseLog));
     }
-    return (getNowMs() - controllerContactMs < CONTROLLER_TIMEOUT_MS
-            ? CompletableFuture.completedFuture(false)
-            : ChainConfirmation.confirmChains(cluster, view))
-        .thenAcceptAsync(isConfirmed -> areChainsConfirmed = isConfirmed, cluster.loop());
   }
 
   private CompletableFuture<Void> restoreGroups(ClusterView view) {
@@ -387,7 +433,7 @@ public final class GroupCoordinator {
 
   private Optional<Broker> selectCoordinator(ClusterView view, String groupId) {
     TopicDescriptor topic = view.findTopic(TopicNames.CHECKPOINTS);
-    if (topic == null || !(view.isCurrent() || areChainsConfirmed)) {
+    if (topic == null || !outage.mayCoordinate(view)) {
       return Optional.empty();
     }
     return view
@@ -444,10 +490,8 @@ public final class GroupCoordinator {
             slot.client, cluster, groupId, failure -> handleStoreFailure(groupId, slot, failure));
     ConsumerGroup.SnapshotWriter writer =
         (snapshot, callback) -> {
-          // The next coordinator makes an unstored member join again, but fences a static one.
-          if (!hasControllers
-              && snapshot.members().stream()
-                  .allMatch(member -> member.identity().instanceId() == null)) {
+          // The next coordinator makes an unstored member join again.
+          if (!hasControllers) {
             store.deferSnapshot(snapshot);
             cluster.loop().execute(callback);
             return;
@@ -535,6 +579,7 @@ public final class GroupCoordinator {
                 unloadGroup(groupId, slot, Errors.NOT_COORDINATOR);
               } else {
                 membership.ifPresent(ConsumerGroup::expireMembers);
+                membership.ifPresent(group -> probeWithheldLogs(slot, group));
                 if (hasControllers && membership.isPresent()) {
                   slot.group.resultNow().store().writeDeferredSnapshot();
                 }

@@ -1,5 +1,6 @@
 package io.chainlog.kafka.group;
 
+import io.chainlog.client.LogName;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param writerId random for each load of the group, so that a former coordinator sees a takeover
  * @param firstTopicIds see {@link ConsumedTopics}
+ * @param withheldLogs see {@link ConsumerGroup#withholdLogs}
  */
 record GroupSnapshot(
     String groupId,
@@ -20,12 +22,14 @@ record GroupSnapshot(
     String protocolName,
     String leaderId,
     List<Member> members,
-    Map<String, Long> firstTopicIds) {
+    Map<String, Long> firstTopicIds,
+    List<LogName> withheldLogs) {
   GroupSnapshot {
     Stream.of(groupId, protocolType, protocolName, leaderId, members)
         .forEach(Objects::requireNonNull);
-    // Earlier releases stored neither this field nor protocolNames.
+    // Earlier releases stored neither these fields nor protocolNames.
     firstTopicIds = Objects.requireNonNullElse(firstTopicIds, Map.of());
+    withheldLogs = withheldLogs == null ? List.of() : List.copyOf(withheldLogs);
   }
 
   @SuppressWarnings("ArrayRecordComponent")
@@ -44,7 +48,7 @@ record GroupSnapshot(
   }
 
   static GroupSnapshot createEmpty(String groupId) {
-    return new GroupSnapshot(groupId, 0, 0, "", "", "", List.of(), Map.of());
+    return new GroupSnapshot(groupId, 0, 0, "", "", "", List.of(), Map.of(), List.of());
   }
 
   static GroupSnapshot decodeSnapshot(byte[] json) {
@@ -62,6 +66,6 @@ record GroupSnapshot(
                 protocolName,
                 leaderId,
                 members,
-                firstTopicIds));
+                firstTopicIds, withheldLogs));
   }
 }

@@ -40,6 +40,7 @@ public final class MembershipApis {
 
   public CompletableFuture<JoinGroupResponseData> joinGroup(
       KafkaExchange exchange, JoinGroupRequestData request) {
+    exchange.allowWaitWithoutControllers();
     String clientId = exchange.getClientId();
     var identity =
         new GroupMember.Identity(
@@ -74,13 +75,15 @@ public final class MembershipApis {
 
   public CompletableFuture<SyncGroupResponseData> syncGroup(
       KafkaExchange exchange, SyncGroupRequestData request) {
+    exchange.allowWaitWithoutControllers();
     return coordinator
         .callGroup(
             exchange,
             request.groupId(),
             group -> {
               reserveRequestBytes(exchange, request.groupId(), request);
-              return group.membership().syncGroup(request);
+              return group.membership().syncGroup(request)
+                  .thenCompose(response -> withholdLogs(exchange, request, group.membership(), response));
             })
         .exceptionally(
             failure ->
@@ -127,6 +130,27 @@ public final class MembershipApis {
                                 .setErrorCode(GroupCoordinator.convertFailure(failure)))
                     .thenApply(description -> description.setGroupId(groupId)))
         .thenApply(new DescribeGroupsResponseData()::setGroups);
+  }
+
+  /**
+   * A client that cannot validate an offset must not get an unverified one, and starts no partition
+   * until it has all offsets. So it gets an unreadable log only in a later rebalance.
+   */
+  private CompletableFuture<SyncGroupResponseData> withholdLogs(
+      KafkaExchange exchange, SyncGroupRequestData request, ConsumerGroup group, SyncGroupResponseData response) {
+    if (exchange.getSoftware().validatesCommittedOffsets()) {
+      return CompletableFuture.completedFuture(response);
+    }
+    return coordinator
+        .getUnreadableLogs()
+        .findUnverifiableLogs(
+            request.groupId(), AssignedTopics.listRemovableLogs(response.assignment()), exchange.getView())
+        .thenComposeAsync(
+            logs ->
+                logs.isEmpty()
+                    ? CompletableFuture.completedFuture(response)
+                    : group.withholdLogs(request, logs),
+            exchange.getChannel().eventLoop());
   }
 
   private void reserveRequestBytes(KafkaExchange exchange, String groupId, ApiMessage request) {

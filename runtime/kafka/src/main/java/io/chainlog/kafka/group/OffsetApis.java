@@ -1,5 +1,6 @@
 package io.chainlog.kafka.group;
 
+import java.util.function.Consumer;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
@@ -60,23 +61,30 @@ public final class OffsetApis {
   public CompletableFuture<OffsetCommitResponseData> commitOffsets(
       KafkaExchange exchange, OffsetCommitRequestData request) {
     int generation = request.generationIdOrMemberEpoch();
+    Consumer<ConsumerGroup> memberCheck =
+        membership -> {
+          membership.checkCommit(request.memberId(), request.groupInstanceId(), generation);
+          if (!exchange.getView().isCurrent() && membership.getState() == ConsumerGroup.State.PREPARING) {
+            // The member would wait for its commit instead of joining again.
+            throw Errors.REBALANCE_IN_PROGRESS.exception();
+          }
+        };
+    // librdkafka fails a commit after three refusals. Its heartbeats wait behind a held one.
+    CompletableFuture<Void> hold =
+        exchange.getSoftware().mayBeLibrdkafka()
+            ? coordinator.holdCommit(exchange, request.groupId(), memberCheck)
+            : CompletableFuture.allOf();
     CompletableFuture<GroupStore> store =
-        coordinator.callGroup(
+        hold.thenCompose(_ -> coordinator.callGroup(
             exchange,
             request.groupId(),
             group -> {
-              group
-                  .membership()
-                  .checkCommit(request.memberId(), request.groupInstanceId(), generation);
+              memberCheck.accept(group.membership());
               if (!exchange.getView().isCurrent()) {
-                // Java's consumer would retry its commit instead of joining again.
-                throw (group.membership().getState() == ConsumerGroup.State.PREPARING
-                        ? Errors.REBALANCE_IN_PROGRESS
-                        : Errors.COORDINATOR_LOAD_IN_PROGRESS)
-                    .exception();
+                throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
               }
               return CompletableFuture.completedFuture(group.store());
-            });
+            }));
     return Results.mapAll(
             request.topics(), topic -> commitTopic(exchange, store, topic, generation >= 0))
         .thenApply(new OffsetCommitResponseData()::setTopics);

@@ -33,6 +33,11 @@ public record ClientSoftware(String name, String version, int requestVersion) {
     return name.equals("kafka-python") || (equals(UNKNOWN) && produceVersion >= 8);
   }
 
+  /** Its bindings and applications choose their own names. */
+  public boolean mayBeLibrdkafka() {
+    return !name.isEmpty() && !isJava() && !name.equals("kafka-python");
+  }
+
   public boolean isJava() {
     return name.equals("apache-kafka-java");
   }

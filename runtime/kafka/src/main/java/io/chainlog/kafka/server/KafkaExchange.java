@@ -29,7 +29,8 @@ public final class KafkaExchange {
   private final MemoryGate outputMemory;
   private final RequestHeaderData header;
   private final @Nullable Principal principal;
-  private final ClusterView view;
+  private ClusterView view;
+  private boolean mayWaitWithoutControllers;
   private @Nullable MemoryGate gate;
   private long heldBytes;
   private final Set<LogName> namedLogs = ConcurrentHashMap.newKeySet();
@@ -66,7 +67,7 @@ public final class KafkaExchange {
     return requireNonNull(principal);
   }
 
-  /** Returns the cluster as it was when the request started. */
+  /** Returns the cluster as it was when the request started, or resumed after a wait. */
   public ClusterView getView() {
     return view;
   }
@@ -84,13 +85,22 @@ public final class KafkaExchange {
     return topic;
   }
 
+  public void setView(ClusterView latestView) {
+    view = latestView;
+  }
+
+  /** Keeps the connection open in an outage of the controllers. The handler bounds the wait. */
+  public void allowWaitWithoutControllers() {
+    mayWaitWithoutControllers = true;
+  }
+
   long getStartNanos() {
     return startNanos;
   }
 
   /** Returns whether another node may have to answer this request by now. */
   boolean isObsolete(ClusterView latestView) {
-    return !latestView.isCurrent() || !ledLogs.stream().allMatch(latestView::isLocalLeader);
+    return !(latestView.isCurrent() || mayWaitWithoutControllers) || !ledLogs.stream().allMatch(latestView::isLocalLeader);
   }
 
   /** Refuses a repeated partition, so that the cluster's size bounds the work of a request. */

@@ -47,6 +47,11 @@ public final class KafkaSocket implements AutoCloseable {
   public <T extends ApiMessage> T callApi(ApiMessage request, int version, T response)
       throws IOException {
     sendRequest(request, version);
+    return readResponse(version, response);
+  }
+
+  /** Fills and returns {@code response}. */
+  public <T extends ApiMessage> T readResponse(int version, T response) throws IOException {
     ByteBuffer frame = ByteBuffer.wrap(input.readNBytes(input.readInt()));
     response.read(new ByteBufferAccessor(frame.position(Integer.BYTES)), (short) version);
     return response;

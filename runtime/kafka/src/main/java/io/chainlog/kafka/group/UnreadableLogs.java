@@ -1,0 +1,65 @@
+package io.chainlog.kafka.group;
+
+import io.chainlog.client.LogName;
+import io.chainlog.client.checkpoint.CheckpointId;
+import io.chainlog.client.checkpoint.CheckpointTopic;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.cluster.ClusterView;
+import io.chainlog.kafka.server.Results;
+import io.chainlog.protocol.TopicNames;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Finds the logs whose committed offsets an offset fetch could not verify. */
+final class UnreadableLogs {
+  private final ClusterAccess cluster;
+
+  UnreadableLogs(ClusterAccess cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Returns, on the loop, the unreadable {@code logs} in which the group has an offset. */
+  CompletableFuture<List<LogName>> findUnverifiableLogs(
+      String groupId, List<LogName> logs, ClusterView view) {
+    return findUnreadableLogs(logs.stream().filter(log -> hasLog(view, log)).distinct().toList())
+        .thenCompose(unreadable -> filterLogs(unreadable, log -> hasOffset(groupId, log, view)));
+  }
+
+  /** Completes on the loop. A log that refuses the query, as a deleted one does, blocks nothing. */
+  CompletableFuture<List<LogName>> findUnreadableLogs(Collection<LogName> logs) {
+    return filterLogs(
+        logs,
+        log ->
+            cluster
+                .getClient()
+                .getOffsetRange(log)
+                .handle((_, _) -> false)
+                .completeOnTimeout(true, GroupStore.VERIFICATION_TIMEOUT_MS, TimeUnit.MILLISECONDS));
+  }
+
+  private CompletableFuture<Boolean> hasOffset(String groupId, LogName log, ClusterView view) {
+    String clientId =
+        new CheckpointId(GroupNames.toCheckpointName(groupId), log)
+            .formatClientId(view.checkPartition(log).logIds().get(log.index()));
+    return new CheckpointTopic(cluster.getClient(), TopicNames.CHECKPOINTS)
+        .getHighestRequestId(clientId)
+        .thenApply(requestId -> requestId >= 0);
+  }
+
+  private CompletableFuture<List<LogName>> filterLogs(
+      Collection<LogName> logs, Function<LogName, CompletableFuture<Boolean>> filter) {
+    return Results.mapAll(
+            logs, log -> filter.apply(log).thenApply(isKept -> Optional.of(log).filter(_ -> isKept)))
+        .thenApplyAsync(kept -> kept.stream().flatMap(Optional::stream).toList(), cluster.loop());
+  }
+
+  private static boolean hasLog(ClusterView view, LogName log) {
+    TopicDescriptor topic = view.findTopic(log.topic());
+    return topic != null && log.index() >= 0 && log.index() < topic.logIds().size();
+  }
+}
