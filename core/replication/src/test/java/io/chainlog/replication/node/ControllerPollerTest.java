@@ -1,5 +1,9 @@
 package io.chainlog.replication.node;
 
+import org.slf4j.LoggerFactory;
+import ch.qos.logback.core.read.ListAppender;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.Logger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.NodeDescriptor;
@@ -75,6 +79,25 @@ class ControllerPollerTest {
     poller.requestUrgentPoll();
 
     assertThat(runTicks(5000, _ -> {})).isEmpty();
+  }
+
+  @Test
+  void logsNoMissingLeaderAfterStop() {
+    var logger = (Logger) LoggerFactory.getLogger(ControllerPoller.class);
+    var appender = new ListAppender<ILoggingEvent>();
+    appender.start();
+    logger.addAppender(appender);
+    try {
+      runTicks(11_000, _ -> {});
+      assertThat(appender.list).hasSize(1);
+
+      poller.stopPolling();
+      runTicks(61_000, _ -> {});
+
+      assertThat(appender.list).hasSize(1);
+    } finally {
+      logger.detachAppender(appender);
+    }
   }
 
   @Test
