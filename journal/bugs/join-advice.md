@@ -5,5 +5,5 @@
 - **Cause:** `Diagnosis` ignored that a new node needs the synced catalogs of half of the others.
 - **Fix:** It first names the nodes to start or to declare lost.
 - **Test:** `RecoveryTest.resumesFencedLogOnNodeWhoseDiscardedReplicaWasDeleted` failed without the fix.
-- **Rerun:** There is no script.
+- **Rerun:** On real processes with three of five nodes down, status named those three, and appends resumed after `node declare-lost` for each.
 - **Cost:** None.

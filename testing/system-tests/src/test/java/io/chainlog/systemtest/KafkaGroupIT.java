@@ -134,6 +134,23 @@ final class KafkaGroupIT {
   }
 
   @Test
+  @ExpectedFailure(bug = "groups-without-controllers", message = "error of FindCoordinator")
+  void findsACoordinatorForTheFirstGroupWithoutTheControllers() throws Exception {
+    cluster =
+        LocalCluster.startCluster(
+            Clusters.createOptions(directory, 1, 1).setControllerCount(1).setServesKafka(true).build());
+    cluster.getControllers().getFirst().killProcess();
+
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
+      socket.waitForControllerLoss();
+      var request = new FindCoordinatorRequestData().setKey("billing");
+      assertThat(socket.callApi(request, 0, new FindCoordinatorResponseData()).errorCode())
+          .as("error of FindCoordinator")
+          .isZero();
+    }
+  }
+
+  @Test
   void listsGroupsWithoutTheControllers() throws Exception {
     var _ = commitAndKillController();
 

@@ -1,5 +1,7 @@
 package io.chainlog.systemtest;
 
+import io.chainlog.client.checkpoint.CheckpointTopic;
+import io.chainlog.client.checkpoint.CheckpointId;
 import static io.chainlog.systemtest.support.Clusters.TIMEOUT;
 import static io.chainlog.systemtest.support.Clusters.createInput;
 import static io.chainlog.systemtest.support.Clusters.createOptions;
@@ -496,6 +498,26 @@ final class KafkaIT {
           .isNotEmpty();
     } finally {
       kcat.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "kafka-6", message = "records of the available log")
+  void startsAConsumerWhoseNativeOffsetIsInAnUnavailableLog() throws Exception {
+    TopicPartition unavailable = createUnavailablePartition();
+    try (var client = ChainlogClient.connect(cluster.createClientOptions().build(), "reader")) {
+      var id = new CheckpointId("native", new LogName(unavailable.topic(), 0));
+      // A value without headers has no epoch.
+      new CheckpointTopic(client, "checkpoints")
+          .writeRegister(id.formatClientId(client.getLogId(id.log()).join()), 0, new byte[] {'1'}, List.of())
+          .join();
+    }
+    var consumer = createConsumer(Map.of("group.id", "native"));
+    try {
+      consumer.assign(List.of(PARTITION, unavailable));
+      assertThat(consumer.poll(Duration.ofSeconds(8))).as("records of the available log").isNotEmpty();
+    } finally {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
     }
   }
 
