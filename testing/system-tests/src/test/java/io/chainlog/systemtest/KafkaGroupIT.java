@@ -1,11 +1,5 @@
 package io.chainlog.systemtest;
 
-import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
-import org.apache.kafka.common.message.OffsetCommitResponseData;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.message.ListGroupsResponseData;
-import org.apache.kafka.common.message.ListGroupsRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,8 +22,14 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -138,7 +138,10 @@ final class KafkaGroupIT {
   void findsACoordinatorForTheFirstGroupWithoutTheControllers() throws Exception {
     cluster =
         LocalCluster.startCluster(
-            Clusters.createOptions(directory, 1, 1).setControllerCount(1).setServesKafka(true).build());
+            Clusters.createOptions(directory, 1, 1)
+                .setControllerCount(1)
+                .setServesKafka(true)
+                .build());
     cluster.getControllers().getFirst().killProcess();
 
     try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
@@ -159,7 +162,8 @@ final class KafkaGroupIT {
           Clusters.createWait("a listing without an error")
               .pollDelay(Duration.ZERO)
               .until(
-                  () -> socket.callApi(new ListGroupsRequestData(), 0, new ListGroupsResponseData()),
+                  () ->
+                      socket.callApi(new ListGroupsRequestData(), 0, new ListGroupsResponseData()),
                   listing -> listing.errorCode() == 0);
       assertThat(response.groups()).hasSize(1);
     }
@@ -168,20 +172,37 @@ final class KafkaGroupIT {
   @Test
   void holdsACommitOfLibrdkafkaUntilTheControllersReturn() throws Exception {
     LocalProcess controller = commitAndKillController();
-    var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(2);
-    var topic = new OffsetCommitRequestData.OffsetCommitRequestTopic().setName(PARTITION.topic()).setPartitions(List.of(partition));
+    var partition =
+        new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(2);
+    var topic =
+        new OffsetCommitRequestData.OffsetCommitRequestTopic()
+            .setName(PARTITION.topic())
+            .setPartitions(List.of(partition));
 
     try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
       socket.callApi(
-          new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2.0.2"),
-          3, new ApiVersionsResponseData());
+          new ApiVersionsRequestData()
+              .setClientSoftwareName("librdkafka")
+              .setClientSoftwareVersion("2.0.2"),
+          3,
+          new ApiVersionsResponseData());
       var lookup = new FindCoordinatorRequestData().setKey("billing");
       Clusters.createWait("a coordinator")
-          .until(() -> socket.callApi(lookup, 0, new FindCoordinatorResponseData()).errorCode() == 0);
-      socket.sendRequest(new OffsetCommitRequestData().setGroupId("billing").setTopics(List.of(topic)), 2);
+          .until(
+              () -> socket.callApi(lookup, 0, new FindCoordinatorResponseData()).errorCode() == 0);
+      socket.sendRequest(
+          new OffsetCommitRequestData().setGroupId("billing").setTopics(List.of(topic)), 2);
       controller.startProcess();
 
-      assertThat(socket.readResponse(2, new OffsetCommitResponseData()).topics().getFirst().partitions().getFirst().errorCode()).isZero();
+      assertThat(
+              socket
+                  .readResponse(2, new OffsetCommitResponseData())
+                  .topics()
+                  .getFirst()
+                  .partitions()
+                  .getFirst()
+                  .errorCode())
+          .isZero();
     }
   }
 

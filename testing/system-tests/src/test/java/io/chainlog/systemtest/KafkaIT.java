@@ -1,7 +1,5 @@
 package io.chainlog.systemtest;
 
-import io.chainlog.client.checkpoint.CheckpointTopic;
-import io.chainlog.client.checkpoint.CheckpointId;
 import static io.chainlog.systemtest.support.Clusters.TIMEOUT;
 import static io.chainlog.systemtest.support.Clusters.createInput;
 import static io.chainlog.systemtest.support.Clusters.createOptions;
@@ -13,7 +11,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogName;
 import io.chainlog.client.ReadPosition;
+import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointStore;
+import io.chainlog.client.checkpoint.CheckpointTopic;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalClusterOptions;
@@ -509,13 +509,16 @@ final class KafkaIT {
       var id = new CheckpointId("native", new LogName(unavailable.topic(), 0));
       // A value without headers has no epoch.
       new CheckpointTopic(client, "checkpoints")
-          .writeRegister(id.formatClientId(client.getLogId(id.log()).join()), 0, new byte[] {'1'}, List.of())
+          .writeRegister(
+              id.formatClientId(client.getLogId(id.log()).join()), 0, new byte[] {'1'}, List.of())
           .join();
     }
     var consumer = createConsumer(Map.of("group.id", "native"));
     try {
       consumer.assign(List.of(PARTITION, unavailable));
-      assertThat(consumer.poll(Duration.ofSeconds(8))).as("records of the available log").isNotEmpty();
+      assertThat(consumer.poll(Duration.ofSeconds(8)))
+          .as("records of the available log")
+          .isNotEmpty();
     } finally {
       consumer.close(CloseOptions.timeout(Duration.ZERO));
     }

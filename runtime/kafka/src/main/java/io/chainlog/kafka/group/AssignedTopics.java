@@ -1,6 +1,5 @@
 package io.chainlog.kafka.group;
 
-import org.apache.kafka.common.protocol.MessageUtil;
 import io.chainlog.client.LogName;
 import io.chainlog.kafka.server.BoundedReader;
 import java.nio.ByteBuffer;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.apache.kafka.common.message.ConsumerProtocolAssignment;
 import org.apache.kafka.common.message.ConsumerProtocolSubscription;
+import org.apache.kafka.common.protocol.MessageUtil;
 
 /**
  * Reads the topic names in a consumer's assignment and subscription, which are otherwise opaque.
@@ -29,7 +29,8 @@ final class AssignedTopics {
       return List.of();
     }
     return decoded.assignedPartitions().stream()
-        .flatMap(topic -> topic.partitions().stream().map(index -> new LogName(topic.topic(), index)))
+        .flatMap(
+            topic -> topic.partitions().stream().map(index -> new LogName(topic.topic(), index)))
         .toList();
   }
 

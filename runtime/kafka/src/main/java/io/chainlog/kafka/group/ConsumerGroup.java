@@ -210,7 +210,8 @@ final class ConsumerGroup {
    * Answers {@code request} without {@code logs}, once they are stored, so that any coordinator
    * calls {@link #releaseLog}.
    */
-  CompletableFuture<SyncGroupResponseData> withholdLogs(SyncGroupRequestData request, List<LogName> logs) {
+  CompletableFuture<SyncGroupResponseData> withholdLogs(
+      SyncGroupRequestData request, List<LogName> logs) {
     GroupMember member =
         getCurrentMember(request.memberId(), request.groupInstanceId(), request.generationId());
     if (state != State.STABLE) {
@@ -218,11 +219,13 @@ final class ConsumerGroup {
     }
     CompletableFuture<SyncGroupResponseData> response = replacePendingSync(member);
     withheldLogs.addAll(logs);
-    writeSnapshot(State.STABLE, () -> {
-      if (response.equals(member.pendingSync)) {
-        member.completeSync(Errors.NONE, clockMs.getAsLong());
-      }
-    });
+    writeSnapshot(
+        State.STABLE,
+        () -> {
+          if (response.equals(member.pendingSync)) {
+            member.completeSync(Errors.NONE, clockMs.getAsLong());
+          }
+        });
     return response.thenApply(
         data -> data.setAssignment(AssignedTopics.removeLogs(data.assignment(), Set.copyOf(logs))));
   }
@@ -505,7 +508,8 @@ final class ConsumerGroup {
             protocolName,
             leaderId,
             members.values().stream().map(member -> member.createSnapshot(protocolName)).toList(),
-            consumedTopics.copyIds(), List.copyOf(withheldLogs));
+            consumedTopics.copyIds(),
+            List.copyOf(withheldLogs));
     writer.writeSnapshot(
         snapshot,
         () -> {

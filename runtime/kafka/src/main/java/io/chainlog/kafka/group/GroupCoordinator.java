@@ -1,16 +1,14 @@
 package io.chainlog.kafka.group;
 
-import java.util.function.Consumer;
-import io.chainlog.client.LogName;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointRecord;
 import io.chainlog.client.checkpoint.CheckpointTopic;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.admin.TopicAdmin;
 import io.chainlog.kafka.cluster.Broker;
-import io.chainlog.kafka.cluster.ChainConfirmation;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.server.KafkaExchange;
@@ -28,6 +26,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -348,7 +347,9 @@ public final class GroupCoordinator {
               .findUnreadableLogs(logs)
               .thenAccept(
                   unreadable ->
-                      logs.stream().filter(log -> !unreadable.contains(log)).forEach(group::releaseLog));
+                      logs.stream()
+                          .filter(log -> !unreadable.contains(log))
+                          .forEach(group::releaseLog));
     }
   }
 

@@ -66,6 +66,7 @@ record GroupSnapshot(
                 protocolName,
                 leaderId,
                 members,
-                firstTopicIds, withheldLogs));
+                firstTopicIds,
+                withheldLogs));
   }
 }

@@ -82,8 +82,11 @@ public final class MembershipApis {
             request.groupId(),
             group -> {
               reserveRequestBytes(exchange, request.groupId(), request);
-              return group.membership().syncGroup(request)
-                  .thenCompose(response -> withholdLogs(exchange, request, group.membership(), response));
+              return group
+                  .membership()
+                  .syncGroup(request)
+                  .thenCompose(
+                      response -> withholdLogs(exchange, request, group.membership(), response));
             })
         .exceptionally(
             failure ->
@@ -137,14 +140,19 @@ public final class MembershipApis {
    * until it has all offsets. So it gets an unreadable log only in a later rebalance.
    */
   private CompletableFuture<SyncGroupResponseData> withholdLogs(
-      KafkaExchange exchange, SyncGroupRequestData request, ConsumerGroup group, SyncGroupResponseData response) {
+      KafkaExchange exchange,
+      SyncGroupRequestData request,
+      ConsumerGroup group,
+      SyncGroupResponseData response) {
     if (exchange.getSoftware().validatesCommittedOffsets()) {
       return CompletableFuture.completedFuture(response);
     }
     return coordinator
         .getUnreadableLogs()
         .findUnverifiableLogs(
-            request.groupId(), AssignedTopics.listRemovableLogs(response.assignment()), exchange.getView())
+            request.groupId(),
+            AssignedTopics.listRemovableLogs(response.assignment()),
+            exchange.getView())
         .thenComposeAsync(
             logs ->
                 logs.isEmpty()

@@ -1,6 +1,5 @@
 package io.chainlog.kafka.group;
 
-import java.util.function.Consumer;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
@@ -24,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -64,7 +64,8 @@ public final class OffsetApis {
     Consumer<ConsumerGroup> memberCheck =
         membership -> {
           membership.checkCommit(request.memberId(), request.groupInstanceId(), generation);
-          if (!exchange.getView().isCurrent() && membership.getState() == ConsumerGroup.State.PREPARING) {
+          if (!exchange.getView().isCurrent()
+              && membership.getState() == ConsumerGroup.State.PREPARING) {
             // The member would wait for its commit instead of joining again.
             throw Errors.REBALANCE_IN_PROGRESS.exception();
           }
@@ -75,16 +76,18 @@ public final class OffsetApis {
             ? coordinator.holdCommit(exchange, request.groupId(), memberCheck)
             : CompletableFuture.allOf();
     CompletableFuture<GroupStore> store =
-        hold.thenCompose(_ -> coordinator.callGroup(
-            exchange,
-            request.groupId(),
-            group -> {
-              memberCheck.accept(group.membership());
-              if (!exchange.getView().isCurrent()) {
-                throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
-              }
-              return CompletableFuture.completedFuture(group.store());
-            }));
+        hold.thenCompose(
+            _ ->
+                coordinator.callGroup(
+                    exchange,
+                    request.groupId(),
+                    group -> {
+                      memberCheck.accept(group.membership());
+                      if (!exchange.getView().isCurrent()) {
+                        throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+                      }
+                      return CompletableFuture.completedFuture(group.store());
+                    }));
     return Results.mapAll(
             request.topics(), topic -> commitTopic(exchange, store, topic, generation >= 0))
         .thenApply(new OffsetCommitResponseData()::setTopics);

@@ -39,7 +39,8 @@ final class UnreadableLogs {
                 .getClient()
                 .getOffsetRange(log)
                 .handle((_, _) -> false)
-                .completeOnTimeout(true, GroupStore.VERIFICATION_TIMEOUT_MS, TimeUnit.MILLISECONDS));
+                .completeOnTimeout(
+                    true, GroupStore.VERIFICATION_TIMEOUT_MS, TimeUnit.MILLISECONDS));
   }
 
   private CompletableFuture<Boolean> hasOffset(String groupId, LogName log, ClusterView view) {
@@ -54,7 +55,8 @@ final class UnreadableLogs {
   private CompletableFuture<List<LogName>> filterLogs(
       Collection<LogName> logs, Function<LogName, CompletableFuture<Boolean>> filter) {
     return Results.mapAll(
-            logs, log -> filter.apply(log).thenApply(isKept -> Optional.of(log).filter(_ -> isKept)))
+            logs,
+            log -> filter.apply(log).thenApply(isKept -> Optional.of(log).filter(_ -> isKept)))
         .thenApplyAsync(kept -> kept.stream().flatMap(Optional::stream).toList(), cluster.loop());
   }
 

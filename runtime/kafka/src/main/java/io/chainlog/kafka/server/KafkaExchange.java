@@ -100,7 +100,8 @@ public final class KafkaExchange {
 
   /** Returns whether another node may have to answer this request by now. */
   boolean isObsolete(ClusterView latestView) {
-    return !(latestView.isCurrent() || mayWaitWithoutControllers) || !ledLogs.stream().allMatch(latestView::isLocalLeader);
+    return !(latestView.isCurrent() || mayWaitWithoutControllers)
+        || !ledLogs.stream().allMatch(latestView::isLocalLeader);
   }
 
   /** Refuses a repeated partition, so that the cluster's size bounds the work of a request. */
