@@ -222,7 +222,7 @@ final class ConsumerGroup {
     writeSnapshot(
         State.STABLE,
         () -> {
-          if (response.equals(member.pendingSync)) {
+          if (!response.isDone()) {
             member.completeSync(Errors.NONE, clockMs.getAsLong());
           }
         });
