@@ -134,9 +134,7 @@ public final class DiskQueue implements Closeable {
     // The lock keeps a second refusal from being saved before the first one is deleted.
     synchronized (undeliverable) {
       long requestId =
-          event.errorCode().isRequestIdRetired()
-              ? storeEvent(RequestIdBlock.assignAlternateId(entry), /* isRepeated= */ false)
-              : storeEvent(entry, /* isRepeated= */ true);
+          storeEvent(event.errorCode().isRequestIdRetired() ? RequestIdBlock.assignAlternateId(entry) : entry, /* isRepeated= */ true);
       undeliverable.deleteEvent(original.requestId());
       return requestId;
     }

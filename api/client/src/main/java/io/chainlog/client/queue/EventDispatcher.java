@@ -39,6 +39,10 @@ final class EventDispatcher {
   private final Map<String, QueuedTopic> topics = new HashMap<>();
   private final Map<SenderKey, LogSender> senders = new HashMap<>();
   private long scanPosition;
+
+  /** Marks that are read before this position have been counted. */
+  private long maxScanPosition;
+
   private long delayNanos;
   private long nextMarkNanos = System.nanoTime();
   private @Nullable IOException failure;
@@ -56,6 +60,7 @@ final class EventDispatcher {
     this.client = client;
     this.changeSignal = changeSignal;
     scanPosition = journal.getFinishedPosition();
+    maxScanPosition = scanPosition;
   }
 
   /** Does a bounded amount of work, and returns the nanoseconds until more is due. */
@@ -153,7 +158,7 @@ final class EventDispatcher {
   }
 
   private boolean isFinished(QueuedEvent event) {
-    return hasResult(event) && !event.isUnsavedRefusal();
+    return event.isMarkedAsFinished() || (hasResult(event) && !event.isUnsavedRefusal());
   }
 
   private boolean hasResult(QueuedEvent event) {
@@ -197,6 +202,13 @@ final class EventDispatcher {
   private void dispatchChunk(EventJournal.Chunk chunk, long maxWindowBytes) {
     var fullSenders = new HashSet<LogSender>();
     for (QueuedEvent event : chunk.events()) {
+      // Such an event needs no sender, because its topic may be unreachable or deleted.
+      if (event.isMarkedAsFinished()) {
+        if (event.position() >= maxScanPosition) {
+          journal.finishEvent(event);
+        }
+        continue;
+      }
       if (event.position() >= scanPosition) {
         registerDestination(event);
       }
@@ -207,10 +219,7 @@ final class EventDispatcher {
           || fullSenders.contains(sender)) {
         continue;
       }
-      if (ResultMark.ACKNOWLEDGED.equals(event.mark())) {
-        journal.finishEvent(event);
-        sender.advanceReadPosition(event.getEndPosition());
-      } else if (sender.getWindowBytes() < maxWindowBytes) {
+      if (sender.getWindowBytes() < maxWindowBytes) {
         sender.addEvent(event, journal.mayHaveBeenSent(event));
       } else {
         sender.advanceReadPosition(event.position());
@@ -223,6 +232,7 @@ final class EventDispatcher {
       }
     }
     scanPosition = Math.max(scanPosition, chunk.endPosition());
+    maxScanPosition = Math.max(maxScanPosition, scanPosition);
   }
 
   private void registerDestination(QueuedEvent event) {

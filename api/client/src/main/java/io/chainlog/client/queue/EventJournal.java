@@ -65,6 +65,10 @@ final class EventJournal implements Closeable {
     Segment(long byteCount) {
       this.byteCount = byteCount;
     }
+
+    boolean isFinished() {
+      return finishedBytes == byteCount;
+    }
   }
 
   private final QueueDirectory directory;
@@ -90,6 +94,9 @@ final class EventJournal implements Closeable {
 
   /** The bytes of finished events that are still in a segment. */
   private long finishedBytes;
+
+  /** Saves a search of all segments after each result. */
+  private boolean mayHaveFinishedSegment;
 
   /** Compaction may have removed positions before this one. Later ones are missing only if lost. */
   private long compactedPosition;
@@ -306,6 +313,10 @@ final class EventJournal implements Closeable {
     long byteCount = Math.min(event.byteCount(), segment.byteCount - segment.finishedBytes);
     segment.finishedBytes += byteCount;
     finishedBytes += byteCount;
+    // A segment's first result also follows the moment at which its predecessor became deletable.
+    mayHaveFinishedSegment |=
+        segment.finishedBytes == byteCount
+            || (segment.isFinished() && !isInNewestSegment(event.position()));
     pendingBytes.addAndGet(-byteCount);
   }
 
@@ -325,19 +336,23 @@ final class EventJournal implements Closeable {
   }
 
   /**
-   * Compacts one segment if finished events take more than two segments and an eighth of the
-   * pending bytes, and returns whether it did. That bounds both the space and the rewriting.
+   * Compacts one segment, and returns whether it did. One with unfinished events is rewritten only
+   * if finished events take more than two segments and an eighth of the pending bytes, which bounds
+   * both the space and the rewriting. Others go first, because their deletion needs no space.
    */
   boolean compactSegment(Predicate<QueuedEvent> isFinished) throws IOException {
-    if (finishedBytes <= 2L * SEGMENT_BYTES + pendingBytes.get() / 8) {
+    boolean isRewriteDue = finishedBytes > 2L * SEGMENT_BYTES + pendingBytes.get() / 8;
+    if (!isRewriteDue && !mayHaveFinishedSegment) {
       return false;
     }
     Optional<Long> selectedBase =
         segments.headMap(segments.lastKey()).entrySet().stream()
             .filter(segment -> segment.getValue().finishedBytes > 0)
-            .max(Comparator.comparingLong(segment -> segment.getValue().finishedBytes))
+            .filter(segment -> isRewriteDue || segment.getValue().isFinished())
+            .max(Map.Entry.comparingByValue(Comparator.comparing(Segment::isFinished).thenComparingLong(segment -> segment.finishedBytes)))
             .map(Map.Entry::getKey);
     if (selectedBase.isEmpty()) {
+      mayHaveFinishedSegment = false;
       return false;
     }
     long base = selectedBase.get();

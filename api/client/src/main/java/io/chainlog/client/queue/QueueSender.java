@@ -149,9 +149,13 @@ final class QueueSender {
     checkRunning();
     if (result.isAcknowledged()) {
       journal.recordAcknowledgement(event);
+      notifyListener(result);
     } else {
-      refusedEvents.addEvent(event, result);
+      refusedEvents.addEvent(event, result, () -> notifyListener(result));
     }
+  }
+
+  private void notifyListener(AppendResult result) {
     try {
       listener.accept(result);
     } catch (Throwable e) {

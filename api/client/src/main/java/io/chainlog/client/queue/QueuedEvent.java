@@ -145,6 +145,10 @@ record QueuedEvent(long position, int byteCount, NewEntry entry, @Nullable Resul
     return position + byteCount;
   }
 
+  boolean isMarkedAsFinished() {
+    return mark != null && mark.isSaved();
+  }
+
   boolean isUnsavedRefusal() {
     return mark != null && !mark.isSaved();
   }

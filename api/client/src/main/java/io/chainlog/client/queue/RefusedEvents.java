@@ -2,6 +2,7 @@ package io.chainlog.client.queue;
 
 import io.chainlog.client.AppendResult;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.platform.DiskOperation;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -39,20 +40,19 @@ final class RefusedEvents {
     return failure;
   }
 
-  /** Throws only if the mark cannot be written, in which case no later event may be sent. */
-  void addEvent(QueuedEvent event, AppendResult result) throws IOException {
+  /**
+   * Throws only if the mark cannot be written, in which case no later event may be sent.
+   *
+   * @param notifier runs before the event is marked as saved, after which no process reports it
+   */
+  void addEvent(QueuedEvent event, AppendResult result, Runnable notifier) throws IOException {
     if (event.mark() == null) {
       journal.markEvent(event, new ResultMark(Objects.requireNonNull(result.errorCode()), false));
-    } else if (event.mark().isSaved()) {
-      journal.finishEvent(event);
-      return;
     }
-    try {
-      saveEvent(event, result);
-    } catch (IOException e) {
-      LOGGER.error("{}; the event stays in its segment: {}", result, e.toString());
-      failure = e;
-      unsavedPosition = Math.min(unsavedPosition, event.position());
+    boolean isSaved = runSaveStep(event, result, () -> saveEvent(event, result));
+    notifier.run();
+    if (isSaved) {
+      runSaveStep(event, result, () -> finishEvent(event, result));
     }
   }
 
@@ -81,11 +81,26 @@ final class RefusedEvents {
     return 0;
   }
 
+  /** Returns whether {@code step} succeeded. If not, {@link #retrySaves} saves the event. */
+  private boolean runSaveStep(QueuedEvent event, AppendResult result, DiskOperation step) {
+    try {
+      step.runOperation();
+      return true;
+    } catch (IOException e) {
+      LOGGER.error("{}; the event stays in its segment: {}", result, e.toString());
+      failure = e;
+      unsavedPosition = Math.min(unsavedPosition, event.position());
+      return false;
+    }
+  }
+
   private void saveChunk(EventJournal.Chunk chunk, Predicate<QueuedEvent> isAdded)
       throws IOException {
     for (QueuedEvent event : chunk.events()) {
       if (event.isUnsavedRefusal() && isAdded.test(event)) {
-        saveEvent(event, Objects.requireNonNull(event.mark()).createRefusal(event));
+        AppendResult result = Objects.requireNonNull(event.mark()).createRefusal(event);
+        saveEvent(event, result);
+        finishEvent(event, result);
       }
     }
     unsavedPosition = chunk.endPosition();
@@ -100,7 +115,10 @@ final class RefusedEvents {
     var file =
         undeliverable.saveEvent(new UndeliverableEvent(event.entry(), code, result.message()));
     LOGGER.error("{}; the event is kept in {}", result, file);
-    journal.markEvent(event, new ResultMark(code, true));
+  }
+
+  private void finishEvent(QueuedEvent event, AppendResult result) throws IOException {
+    journal.markEvent(event, new ResultMark(Objects.requireNonNull(result.errorCode()), true));
     journal.finishEvent(event);
   }
 }

@@ -500,6 +500,7 @@ class DiskQueueTest {
 
       assertThat(server.getPayloads()).containsExactly("b", "c");
       assertThat(queue.listUndeliverableEvents()).hasSize(isResent ? 0 : 1);
+      assertThat(results).filteredOn(result -> !result.isAcknowledged()).hasSize(1);
     }
   }
 
@@ -517,6 +518,73 @@ class DiskQueueTest {
     assertThat(results).hasSize(3).map(AppendResult::requestId).containsOnlyOnce(acknowledgedId);
     assertThat(server.<List<String>>inspectCluster(fake -> fake.getLog("missing", 0).getPayloads()))
         .containsExactly("waiting");
+  }
+
+  @Test
+  void finishesMarkedEventsWithoutResolvingTheirTopic() throws Exception {
+    long waitingBytes;
+    try (DiskQueue queue = openQueue()) {
+      queue.enqueueEvent(new LogName("missing", 0), new byte[1]);
+      waitingBytes = queue.getPendingBytes();
+      queue.enqueueEvent(LOG, new byte[1000]);
+      queue.enqueueEvent(new LogName(LOG.topic(), 999), new byte[1000]);
+      waitForResultCount(2);
+    }
+    setOffline(true);
+
+    try (DiskQueue queue = openQueue()) {
+      while (queue.getPendingBytes() > waitingBytes) {
+        Thread.sleep(10);
+      }
+      assertThat(queue.getPendingBytes()).isEqualTo(waitingBytes);
+    }
+  }
+
+  @Test
+  void deletesFinishedSegmentAfterAnUnsavedRefusal() throws Exception {
+    Files.createFile(directory.resolve("undeliverable"));
+    setOffline(true);
+    try (DiskQueue queue = openQueue()) {
+      queue.enqueueEvent(new LogName(LOG.topic(), 999), new byte[1 << 20]);
+      queue.enqueueEvent(LOG, new byte[1 << 20]);
+      queue.enqueueEvent(LOG, new byte[1]);
+      List<Path> segments = listSegments();
+      setOffline(false);
+
+      while (Files.exists(segments.get(1))) {
+        Thread.sleep(10);
+      }
+      assertThat(listSegments()).containsExactly(segments.get(0), segments.get(2));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "t25-2", message = "listed events")
+  void listsARefusedEventThatCannotBeCopied() throws Exception {
+    try (DiskQueue queue = openQueue()) {
+      setOffline(true);
+      long requestId = queue.enqueueEvent(new LogName(LOG.topic(), 999), new byte[1]);
+      Files.createDirectories(directory.resolve("undeliverable/" + requestId + ".payload.tmp/child"));
+      setOffline(false);
+      waitForResultCount(1);
+
+      assertThat(queue.listUndeliverableEvents()).as("listed events").hasSize(1);
+    }
+  }
+
+  @Test
+  void keepsTheAlternateIdOfAResendThatTheLogHasTrimmed() throws Exception {
+    enqueueOffline("x".repeat(2000));
+    refuseLargeEvents(ErrorCode.REQUEST_EXPIRED);
+    try (DiskQueue queue = openQueue()) {
+      waitForResultCount(1);
+
+      long alternateId = queue.resendEvent(queue.listUndeliverableEvents().get(0));
+      waitForResultCount(2);
+
+      assertThat(results.get(1).requestId()).isEqualTo(alternateId);
+      assertThat(results.get(1).errorCode()).isEqualTo(ErrorCode.REQUEST_EXPIRED);
+    }
   }
 
   @Test
