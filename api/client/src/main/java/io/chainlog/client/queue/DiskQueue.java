@@ -134,7 +134,11 @@ public final class DiskQueue implements Closeable {
     // The lock keeps a second refusal from being saved before the first one is deleted.
     synchronized (undeliverable) {
       long requestId =
-          storeEvent(event.errorCode().isRequestIdRetired() ? RequestIdBlock.assignAlternateId(entry) : entry, /* isRepeated= */ true);
+          storeEvent(
+              event.errorCode().isRequestIdRetired()
+                  ? RequestIdBlock.assignAlternateId(entry)
+                  : entry,
+              /* isRepeated= */ true);
       undeliverable.deleteEvent(original.requestId());
       return requestId;
     }

@@ -349,7 +349,10 @@ final class EventJournal implements Closeable {
         segments.headMap(segments.lastKey()).entrySet().stream()
             .filter(segment -> segment.getValue().finishedBytes > 0)
             .filter(segment -> isRewriteDue || segment.getValue().isFinished())
-            .max(Map.Entry.comparingByValue(Comparator.comparing(Segment::isFinished).thenComparingLong(segment -> segment.finishedBytes)))
+            .max(
+                Map.Entry.comparingByValue(
+                    Comparator.comparing(Segment::isFinished)
+                        .thenComparingLong(segment -> segment.finishedBytes)))
             .map(Map.Entry::getKey);
     if (selectedBase.isEmpty()) {
       mayHaveFinishedSegment = false;

@@ -1,8 +1,8 @@
 package io.chainlog.client.queue;
 
 import io.chainlog.client.AppendResult;
-import io.chainlog.protocol.ErrorCode;
 import io.chainlog.platform.DiskOperation;
+import io.chainlog.protocol.ErrorCode;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.function.Predicate;

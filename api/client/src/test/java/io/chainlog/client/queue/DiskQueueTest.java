@@ -564,7 +564,8 @@ class DiskQueueTest {
     try (DiskQueue queue = openQueue()) {
       setOffline(true);
       long requestId = queue.enqueueEvent(new LogName(LOG.topic(), 999), new byte[1]);
-      Files.createDirectories(directory.resolve("undeliverable/" + requestId + ".payload.tmp/child"));
+      Files.createDirectories(
+          directory.resolve("undeliverable/" + requestId + ".payload.tmp/child"));
       setOffline(false);
       waitForResultCount(1);
 
