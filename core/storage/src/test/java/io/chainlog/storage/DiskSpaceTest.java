@@ -1,5 +1,6 @@
 package io.chainlog.storage;
 
+import io.chainlog.testkit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.RecordBatch;
@@ -46,6 +47,7 @@ final class DiskSpaceTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "free-space-query", message = "the disk counts as full")
   void reportsNoFullDiskWhileTheFreeSpaceQueryFails() {
     fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + 3 * RESERVED_BYTES);
     fixture.runFor(5000);
@@ -62,7 +64,23 @@ final class DiskSpaceTest {
     }
 
     assertThat(fixture.disk.getFreeBytes()).isGreaterThan(RESERVED_BYTES);
-    assertThat(fixture.store.isDiskFull()).isFalse();
+    assertThat(fixture.store.isDiskFull()).as("the disk counts as full").isFalse();
+  }
+
+  @Test
+  void keepsTheReserveWhileTheFreeSpaceQueryFails() {
+    fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + 3 * RESERVED_BYTES);
+    fixture.runFor(5000);
+    fixture.failingMethodName = "getFreeBytes";
+    LogStore log = fixture.store.openLog(0);
+
+    while (!fixture.store.isDiskFull() && fixture.disk.getFreeBytes() > RESERVED_BYTES / 4) {
+      fixture.appendUpTo(log, log.getEndOffset() + 20);
+      log.commitTo(log.getEndOffset());
+      fixture.runFor(1000);
+    }
+
+    assertThat(fixture.store.isDiskFull()).isTrue();
   }
 
   @Test

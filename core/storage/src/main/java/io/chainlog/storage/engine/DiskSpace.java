@@ -13,7 +13,6 @@ final class DiskSpace {
   /** The last measurement, less the batches that were appended since. */
   private long freeBytes;
 
-  private long measuredBytes;
   private boolean measuring;
 
   DiskSpace(ReservedSpaceDirectory directory, TaskRunner tasks, long reservedBytes)
@@ -21,8 +20,7 @@ final class DiskSpace {
     this.directory = directory;
     this.tasks = tasks;
     this.reservedBytes = reservedBytes;
-    this.measuredBytes = directory.getFreeBytes();
-    this.freeBytes = measuredBytes;
+    this.freeBytes = directory.getFreeBytes();
   }
 
   long getFreeBytes() {
@@ -58,20 +56,19 @@ final class DiskSpace {
   void startMeasurement() {
     if (!measuring) {
       measuring = true;
-      long previousBytes = measuredBytes;
+      long estimatedBytes = freeBytes;
       tasks.runTask(
           StorageExecutor.TaskQueue.READER,
           () -> {
             try {
               return directory.getFreeBytes();
             } catch (IOException _) {
-              // The estimate ignores deletions, and a write reports a full disk by itself.
-              return previousBytes;
+              // The next tick measures again, and a write reports a full disk by itself.
+              return estimatedBytes;
             }
           },
           byteCount -> {
             measuring = false;
-            measuredBytes = byteCount;
             freeBytes = byteCount;
           });
     }
