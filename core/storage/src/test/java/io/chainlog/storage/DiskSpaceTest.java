@@ -1,9 +1,9 @@
 package io.chainlog.storage;
 
-import io.chainlog.testkit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.util.HashMap;
 import org.junit.jupiter.api.Test;
