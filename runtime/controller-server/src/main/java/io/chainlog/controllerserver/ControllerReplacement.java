@@ -137,6 +137,8 @@ final class ControllerReplacement {
     }
     return replica
         .changeMembers(expectedMembers, members, changeTimeout)
+        .thenCompose(
+            _ -> replica.awaitReplication(request.newId(), limitTimeout(MEMBER_CHANGE_TIMEOUT)))
         .handle(
             (_, failure) ->
                 failure == null

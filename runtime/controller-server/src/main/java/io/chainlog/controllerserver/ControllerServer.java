@@ -61,6 +61,10 @@ public final class ControllerServer implements AutoCloseable {
     }
   }
 
+  RaftReplica getReplica() {
+    return Objects.requireNonNull(startedReplica);
+  }
+
   /** Blocks until the server is closed, or throws the error that has stopped it. */
   public void awaitTermination() throws IOException, InterruptedException {
     try {

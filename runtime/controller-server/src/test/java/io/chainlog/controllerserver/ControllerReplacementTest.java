@@ -1,5 +1,12 @@
 package io.chainlog.controllerserver;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import io.chainlog.controllerserver.config.ControllerInstrumentation;
+import io.chainlog.controllerserver.raft.RaftReplica;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -106,16 +113,48 @@ class ControllerReplacementTest {
         .containsExactlyInAnyOrderElementsOf(peers.stream().map(ControllerPeer::id).toList());
   }
 
+  @Test
+  void succeedsOnlyAfterNewControllerHasCopiedItsAddition() throws Exception {
+    ControllerStatus leader =
+        listControllers().stream().filter(ControllerStatus::leader).findAny().orElseThrow();
+    String oldId = leader.id().equals("c0") ? "c1" : "c0";
+    ControllerPeer added = FreePorts.createPeer("new");
+    peers.replaceAll(peer -> peer.id().equals(oldId) ? added : peer);
+    RaftReplica leaderReplica = servers.get(leader.id()).getReplica();
+    var isBlocking = new AtomicBoolean(true);
+    startServer(
+        added.id(),
+        new ControllerInstrumentation() {
+          @Override
+          public void interceptRaftRequest() throws IOException {
+            if (isBlocking.get() && leaderReplica.getMembers().contains(added)) {
+              throw new IOException("injected failure");
+            }
+          }
+        });
+
+    var response = CompletableFuture.supplyAsync(() -> askLeader(createReplacement(oldId, added)), Thread::startVirtualThread);
+    await().atMost(Duration.ofSeconds(30)).until(() -> leaderReplica.getMembers().contains(added));
+
+    assertThatThrownBy(() -> response.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    isBlocking.set(false);
+    assertThat(response.get()).isInstanceOf(AdminResponse.Result.class);
+  }
+
   private static AdminRequest createReplacement(String oldId, ControllerPeer added) {
     return new AdminRequest.ReplaceController(
         oldId, added.id(), added.raftAddress(), added.pollAddress(), false);
   }
 
   private void startServer(String id) throws IOException {
+    startServer(id, ControllerInstrumentation.NONE);
+  }
+
+  private void startServer(String id, ControllerInstrumentation instrumentation) throws IOException {
     var config =
         new ControllerConfig(
             id, root.resolve(id), List.copyOf(peers), "", "", SecurityConfig.LOOPBACK_ONLY);
-    servers.put(id, ControllerServer.startServer(config));
+    servers.put(id, ControllerServer.startServer(config, instrumentation));
   }
 
   private AdminResponse askLeader(AdminRequest request) {

@@ -202,16 +202,6 @@ final class LocalVoter {
     getStateMachine().getSyncer().syncTerm(division.getInfo().getCurrentTerm());
   }
 
-  /**
-   * Precedes a request of {@code requestTerm}. A candidate writes its term without the lock of
-   * Ratis, and a request of a later term would write the same temporary file meanwhile.
-   */
-  void awaitTermWrite(long requestTerm) throws IOException {
-    if (requestTerm > division.getInfo().getCurrentTerm()) {
-      syncTerm();
-    }
-  }
-
   /** Campaigns at once, as if the leader of the term of {@code lastEntry} had handed over. */
   void startElection(EntryId lastEntry) throws IOException {
     if (!isMember()) {

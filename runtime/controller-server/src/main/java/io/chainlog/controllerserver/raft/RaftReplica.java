@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import java.util.concurrent.locks.LockSupport;
 import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.config.ControllerPeer;
@@ -316,7 +317,7 @@ public final class RaftReplica implements Closeable {
   }
 
   /**
-   * Changes the voters by joint consensus, once each new one has caught up. They are added as
+   * Changes the voters by joint consensus, once each new one has nearly caught up. They are added as
    * voters: a promoted listener cannot vote until the leader changes. It fails unless the voters
    * are still {@code expectedMembers}. Ratis keeps the address of a new voter for good, so that
    * must have passed {@link #probeController}.
@@ -326,6 +327,27 @@ public final class RaftReplica implements Closeable {
     return setConfiguration(expectedMembers, members)
         .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
         .whenComplete((_, failure) -> abortMemberChange(failure));
+  }
+
+  /**
+   * Completes once the voter {@code id} has synced the log up to the present member list. Ratis
+   * adds a voter that is up to 1,000 entries behind. Fails if this replica stops leading first.
+   */
+  public CompletableFuture<Void> awaitReplication(String id, Duration timeout) {
+    long index = division.getRaftConf().getLogEntryIndex();
+    var result = new CompletableFuture<Void>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    Thread.startVirtualThread(
+        () -> {
+          while (!result.isDone()) {
+            if (id.equals(getId()) || filter.getMatchIndex(RaftPeerId.valueOf(id)) >= index) {
+              result.complete(null);
+            } else if (!division.getInfo().isLeader()) {
+              result.completeExceptionally(new IOException("the leader changed"));
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LeaderWatch.CHECK_INTERVAL_MS));
+          }
+        });
+    return result;
   }
 
   /** Ratis checks its own timeout only while idle, so only the end of the term aborts a change. */

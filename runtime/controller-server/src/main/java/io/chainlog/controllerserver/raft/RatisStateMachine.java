@@ -77,6 +77,7 @@ final class RatisStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
       throws IOException {
     super.initialize(server, group, storage);
+    OrderedTermWriter.installWriter(storage);
     snapshots.init(storage);
     reinitialize();
   }

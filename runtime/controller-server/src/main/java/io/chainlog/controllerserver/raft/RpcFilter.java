@@ -197,7 +197,6 @@ final class RpcFilter {
     }
     boolean isCandidateAhead = voter.getLastEntry().isBefore(getCandidateLastEntry(request));
     if (!request.getPreVote()) {
-      voter.awaitTermWrite(request.getCandidateTerm());
       if (isCandidateAhead) {
         JoinWatch.enableVotes(voter, request.getCandidateTerm());
       }
@@ -342,7 +341,6 @@ final class RpcFilter {
     }
     RpcExtensions.findClusterTimeMs(header).ifPresent(clock::recordClusterTime);
     leaderWatch.recordLeaderContact();
-    voter.awaitTermWrite(term);
     return voter;
   }
 
@@ -384,7 +382,6 @@ final class RpcFilter {
    * Ratis adopts the term of any vote request. This one names an empty log and has no candidate.
    */
   static void advanceTerm(LocalVoter voter, RaftPeerId senderId, long term) throws IOException {
-    voter.awaitTermWrite(term);
     var _ =
         getServer(voter)
             .requestVote(

@@ -1,5 +1,10 @@
 package io.chainlog.controllerserver.raft;
 
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Callable;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -341,55 +346,38 @@ class RpcFilterTest {
     assertThat(List.of(first.get(), resent.get())).allMatch(reply -> reply.getMatchIndex() == 4);
   }
 
-  /** The test finishes the write of term 2, as a candidate does without the lock of Ratis. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void writesLaterTermOnlyAfterWriteInProgress(boolean isVote) throws Exception {
-    filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1)).get();
-    Path temporaryFile = Files.createDirectory(getLogDirectory().resolve("raft-meta.tmp"));
-    assertThatThrownBy(() -> server.appendEntries(createHeartbeat(2)))
-        .isInstanceOf(IOException.class);
-    Files.delete(temporaryFile);
-    Files.writeString(temporaryFile, "term=2\nvotedFor=c0\n");
-    var request =
-        new FutureTask<>(
-            () ->
-                isVote
-                    ? filter.handleVoteRequest(createVoteRequest(PEER_ID, LOCAL_ID, 3)).getTerm()
-                    : filter
-                        .handleAppend(server::appendEntriesAsync, createHeartbeat(3))
-                        .get()
-                        .getTerm());
+  /** Each thread writes as a candidate does, without the lock of Ratis. */
+  @Test
+  void serializesConcurrentTermWrites() throws Exception {
+    var term = new AtomicLong();
+    Callable<Long> write =
+        () -> {
+          long writtenTerm = term.incrementAndGet();
+          writeVote(writtenTerm, LOCAL_ID);
+          assertThat(voter.getFiles().getTermFile().readTerm(0)).isGreaterThanOrEqualTo(writtenTerm);
+          return writtenTerm;
+        };
 
-    Thread thread = Thread.ofPlatform().start(request);
-    TestGroup.waitUntil(() -> thread.getState() == Thread.State.TIMED_WAITING || request.isDone());
-
-    assertThat(temporaryFile).content().contains("term=2");
-    Files.move(
-        temporaryFile, temporaryFile.resolveSibling("raft-meta"), StandardCopyOption.ATOMIC_MOVE);
-    request.get();
-    assertThat(voter.getFiles().getTermFile().readTerm(3)).isEqualTo(3);
+    try (var executor = Executors.newFixedThreadPool(4)) {
+      for (var result : executor.invokeAll(Collections.nCopies(200, write))) {
+        result.get();
+      }
+    }
   }
 
-  /** A candidate starts its write of term 2 after the filter has admitted a request of term 3. */
+  /** The candidate has read the term and the vote before the request changed them. */
   @Test
-  @ExpectedFailure(bug = "raft-term-write", message = "the candidate's temporary file")
-  void preservesTermWriteThatStartsAfterAdmissionOfRequest() throws Exception {
-    filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1)).get();
-    Path candidateFile = Files.writeString(root.resolve("candidate"), "term=2\nvotedFor=c0\n");
+  void keepsGrantedVoteAfterDelayedWriteOfCandidate() throws Exception {
+    filter.handleVoteRequest(createVoteRequest(PEER_ID, LOCAL_ID, 3));
 
-    filter
-        .handleAppend(
-            request -> {
-              Files.createLink(getLogDirectory().resolve("raft-meta.tmp"), candidateFile);
-              return server.appendEntriesAsync(request);
-            },
-            createHeartbeat(3))
-        .get();
+    writeVote(2, LOCAL_ID);
+    writeVote(3, null);
 
-    assertThat(Files.readString(candidateFile))
-        .as("the candidate's temporary file")
-        .contains("term=2");
+    assertThat(getLogDirectory().resolve("raft-meta")).content().contains("term=3", "votedFor=c1");
+  }
+
+  private void writeVote(long term, RaftPeerId candidateId) throws IOException {
+    voter.getDivision().getRaftLog().persistMetadata(RaftStorageMetadata.valueOf(term, candidateId));
   }
 
   @Test
