@@ -58,6 +58,9 @@ final class Leadership {
   /** After this long without a leader, no head admits appends, and the cluster may be a copy. */
   private static final long COLD_START_GAP_MS = 3000;
 
+  /** A current log is no backup, and a gap that only this leader's clock shows may be false. */
+  private static final long MAX_FAILOVER_GAP_MS = 1_000_000;
+
   private static final AdminResponse NO_MAJORITY =
       AdminQueue.createUnavailable("the controller leader has not confirmed its majority");
 
@@ -384,6 +387,9 @@ final class Leadership {
     // The recorded time stays behind during a halt, whose earlier leaders have skipped epochs too.
     // The clock of such a leader may have been ahead of this one.
     gapMs = Math.min(gapMs, Math.abs(timeMs - settings.restore().baseEpochTimeMs()));
+    if (environment.isLogCurrent() && !settings.restore().awaitsNodes()) {
+      gapMs = Math.min(gapMs, MAX_FAILOVER_GAP_MS);
+    }
     long highestEpoch =
         state.getLogIds().stream()
             .mapToLong(logId -> state.getLog(logId).chain().epoch())

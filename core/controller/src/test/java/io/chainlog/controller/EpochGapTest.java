@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import java.util.concurrent.TimeUnit;
 import static io.chainlog.cluster.ChainConfiguration.LARGE_EPOCH;
 import static io.chainlog.cluster.ChainConfiguration.MIN_HISTORY_EPOCH_GAP;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,5 +40,20 @@ class EpochGapTest {
     cluster.nodes.forEach(ModelNode::startProcess);
     cluster.runFor(2000);
     cluster.waitUntilWhole(20_000);
+  }
+
+  /** To the new leader, this equals a failover while its clock is 30 days ahead. */
+  @Test
+  void limitsSkipOfLeaderWithCurrentLog() {
+    byte[] snapshot = cluster.core.createSnapshot();
+    cluster.core.handleLeadershipLoss();
+    cluster.scheduler.skipTime(TimeUnit.DAYS.toMillis(30));
+    cluster.replaceLeader(snapshot);
+
+    cluster.getNode("n0").startProcess();
+    cluster.runFor(2000);
+    cluster.waitUntilWhole(20_000);
+
+    assertThat(cluster.getLog().epoch()).isBetween(1_000_000L, 1_000_010L);
   }
 }

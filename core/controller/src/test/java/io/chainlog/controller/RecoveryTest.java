@@ -510,4 +510,39 @@ class RecoveryTest {
     cluster.runFor(200);
     assertThat(cluster.sendAdmin(request).toString()).contains("gives up 1 entries");
   }
+
+  @Test
+  void keepsDivergedReplicaWhileNoOtherHasItsCommittedOffsets() {
+    spare.killProcess();
+    tail.replicas.get(0).diverged = true;
+    cluster.waitUntilChain(5000, head, middle);
+    // Both members now report a missing range, which only the diverged replica holds.
+    cluster.logBytes++;
+    cluster.runFor(3000);
+    var deletion = new AdminRequest.DeleteReplica(ModelCluster.TOPIC, 0, tail.id, false);
+
+    assertThat(cluster.getLog().resolution()).doesNotContain("delete-replica");
+    cluster.assertRefusal(cluster.sendAdmin(deletion), "only copy of offsets 0 to 0");
+
+    cluster.logBytes--;
+    cluster.runFor(1000);
+    assertThat(cluster.sendAdmin(deletion)).isInstanceOf(AdminResponse.Result.class);
+  }
+
+  @Test
+  void deletesDivergedReplicaWhileFormerProcessOfItsNodeIsListed() {
+    List.of(spare, middle).forEach(ModelNode::killProcess);
+    cluster.waitUntilChain(5000, head, tail);
+    tail.killProcess();
+    startOnRebuiltDirectory(tail, 1000, 1000);
+    ModelNode.Replica diverged = tail.replicas.get(0);
+    diverged.diverged = true;
+    cluster.runFor(8000);
+    assertThat(cluster.getLog().resolution()).contains("delete-replica");
+
+    cluster.sendAdmin(new AdminRequest.DeleteReplica(ModelCluster.TOPIC, 0, tail.id, false));
+
+    assertThat(tail.replicas).doesNotContainValue(diverged);
+    cluster.waitUntilChain(20_000, head, tail);
+  }
 }

@@ -155,6 +155,7 @@ record Diagnosis(State state, String reason, String resolution) {
     ReplicaView awaited =
         view.replicas().values().stream()
             .filter(holder -> holder.node().isInMaintenanceFor(view.getChain().logId()))
+            .filter(holder -> !holder.node().node().draining())
             .filter(holder -> !view.isMember(holder) || !holder.node().isLive())
             .findFirst()
             .orElse(null);
@@ -263,7 +264,10 @@ record Diagnosis(State state, String reason, String resolution) {
     if (!view.getChain().learners().isEmpty()) {
       return "";
     }
-    List<String> divergedIds = selectIds(view.replicas().values(), ReplicaView::isDiverged);
+    List<String> divergedIds =
+        selectIds(
+            view.replicas().values(),
+            holder -> holder.isDiverged() && LogOperations.findNeededRanges(view, holder).isEmpty());
     return divergedIds.isEmpty()
         ? ADD_NODE
         : "%s, or run: chainlog log delete-replica %s --node %s"

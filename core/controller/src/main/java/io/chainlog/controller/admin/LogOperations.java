@@ -1,5 +1,12 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.controller.planning.CoverageRule;
+import io.chainlog.controller.planning.RecoveryPlanner;
+import io.chainlog.controller.state.DataLoss;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.cluster.OffsetRange;
+import java.util.List;
 import io.chainlog.cluster.DeletionOrder;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.controller.planning.ChainView;
@@ -40,6 +47,12 @@ final class LogOperations {
           "log %s has had no active epoch without node %s; add a node that can replace it"
               .formatted(name, request.node()));
     }
+    List<OffsetRange> neededRanges = findNeededRanges(view, replica);
+    if (!neededRanges.isEmpty()) {
+      throw AdminException.rejectState(
+          "node %s may have the only copy of offsets %s of log %s; wait until a running member has them, or accept their loss first"
+              .formatted(request.node(), OffsetRanges.formatRanges(neededRanges), name));
+    }
     var order =
         new DeletionOrder(
             replica.getIdentity(),
@@ -50,5 +63,43 @@ final class LogOperations {
         new Change.PutLog(view.log().editLog().orderDeletion(order).buildLog(), null),
         "Node %s deletes its replica of log %s (%d bytes), with entries that no other replica has."
             .formatted(request.node(), name, replica.getStoredBytes()));
+  }
+
+  /**
+   * Returns the committed offsets that {@code diverged} holds and every other running replica
+   * lacks. A member can copy them from it, as far as their histories agree.
+   */
+  static List<OffsetRange> findNeededRanges(ChainView view, ReplicaView diverged) {
+    ReplicaReport own = diverged.report();
+    if (own == null || hasLostAllReplicas(view)) {
+      return List.of();
+    }
+    List<OffsetRange> ranges =
+        OffsetRanges.subtractRanges(
+            OffsetRanges.createRanges(
+                Math.max(own.startOffset(), view.getChain().trimOffset()),
+                Math.min(own.durablePosition().offset(), view.getCommitOffset())),
+            own.missingRanges());
+    for (DataLoss loss : view.log().dataLosses()) {
+      ranges = OffsetRanges.subtractRanges(ranges, loss.ranges());
+    }
+    for (ReplicaView holder : view.replicas().values()) {
+      ReplicaReport report = holder.report();
+      if (report != null && holder.node().isLive() && !holder.isDiverged()) {
+        ranges =
+            OffsetRanges.subtractRanges(
+                ranges, report.listHeldRanges(report.durablePosition().offset()));
+      }
+    }
+    return ranges;
+  }
+
+  /** Such a log resumes only on an empty node, so the deletion can precede the accepted loss. */
+  private static boolean hasLostAllReplicas(ChainView view) {
+    var recovery = new RecoveryPlanner(view);
+    return view.log().isFenced()
+        && recovery.findLongestReplica() == null
+        && recovery.evaluateAllReports() instanceof CoverageRule.Uncovered uncovered
+        && uncovered.missingNodes().isEmpty();
   }
 }

@@ -258,9 +258,19 @@ public final class LogEditor {
     return this;
   }
 
+  /** An ended process can stay listed until its node has deleted a diverged replica and rejoined. */
+  private void retainListedReplica(NodeIdentity listed) {
+    addHolder(listed.nodeId());
+    deletions.removeIf(
+        order ->
+            order.target().nodeId().equals(listed.nodeId())
+                && (order.kind() != DeletionOrder.Kind.DIVERGED_REPLICA
+                    || order.target().storageId() == listed.storageId()));
+  }
+
   public LogRecord buildLog() {
     Stream.concat(members.stream().map(ChainMember::identity), learners.stream())
-        .forEach(listed -> addHolder(listed.nodeId()).withdrawDeletion(listed.nodeId()));
+        .forEach(this::retainListedReplica);
     List<RepairOrders.CopyRestriction> restrictions =
         copyTargets.values().stream()
             .filter(target -> target.copyStartOffset() > 0)
