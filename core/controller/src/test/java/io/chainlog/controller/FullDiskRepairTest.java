@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.testkit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -48,5 +49,38 @@ class FullDiskRepairTest {
     spares.forEach(spare -> spare.copyBytesPerSecond = 1L << 30);
     cluster.waitUntil(
         10_000, () -> cluster.getLog().active() && !cluster.getMemberIds().contains(head.id));
+  }
+
+  @Test
+  void readmitsFullHolderThatAloneHasWholeLog() {
+    assertFullHeadReturns(/* appendedBytes= */ 0);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "t26-1", message = "members after the restart")
+  void readmitsFullHolderThatCannotCopyLaterEntries() {
+    assertFullHeadReturns(/* appendedBytes= */ 1 << 28);
+  }
+
+  private static void assertFullHeadReturns(long appendedBytes) {
+    var cluster = ModelCluster.startCluster(3, 1, 1L << 30);
+    ModelNode head = cluster.getMember(0);
+    cluster.nodes.forEach(node -> node.diskFull = true);
+    cluster.addNode().importsHighestIdsFirst = true;
+    cluster.addNode().importsHighestIdsFirst = true;
+    cluster.nodes.forEach(node -> node.copyBytesPerSecond = 0);
+    cluster.runFor(10_000);
+    head.killProcess();
+    cluster.waitUntil(
+        10_000, () -> cluster.getLog().active() && !cluster.getMemberIds().contains(head.id));
+    cluster.logBytes += appendedBytes;
+
+    head.startProcess();
+    cluster.runFor(10_000);
+
+    assertThat(cluster.getMemberIds())
+        .as("members after the restart")
+        .filteredOn(id -> cluster.getNode(id).diskFull)
+        .hasSize(1);
   }
 }

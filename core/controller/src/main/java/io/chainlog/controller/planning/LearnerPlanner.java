@@ -55,6 +55,7 @@ final class LearnerPlanner {
     var planner = new LearnerPlanner(health, placement);
     var chosen = new ArrayList<>(planner.chooseLearners());
     planner.addRequestIdSources(chosen);
+    planner.addFullHolder(chosen);
     // A new learner on a full or draining node stays too, but fills no vacancy.
     return Stream.concat(
             view.getRegisteredLearners().stream()
@@ -114,6 +115,24 @@ final class LearnerPlanner {
         learners.add(holder);
       }
     }
+  }
+
+  /** Only members serve reads, so a full holder returns if no member has the whole log. */
+  private void addFullHolder(List<ReplicaView> learners) {
+    if (!view.log().isActive()
+        || !view.hasLiveFirstMember()
+        || Stream.concat(view.getRegisteredMembers().stream(), learners.stream())
+            .anyMatch(replica -> replica.report() == null || replica.hasAllEntries())) {
+      return;
+    }
+    view.replicas().values().stream()
+        .filter(holder -> holder.node().isLive() && holder.node().isDiskFull())
+        .filter(holder -> holder.hasAllEntries() && canReplicate(holder))
+        .max(
+            Comparator.comparing(
+                    (ReplicaView holder) -> view.getChain().learners().contains(holder.getIdentity()))
+                .thenComparing(ReplicaView::getEndPosition))
+        .ifPresent(learners::add);
   }
 
   private List<ReplicaView> recruitLearners(List<ReplicaView> learners, int missingMemberCount) {

@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import java.util.stream.IntStream;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
@@ -87,13 +88,16 @@ record SegmentDamage(Path segment, int intactLength) {
     return "segment %s is damaged at position=%d".formatted(segment.getFileName(), intactLength);
   }
 
-  /** Checks the sectors that overlap {@code [start, end)}, but no byte before {@code start}. */
+  /**
+   * Checks the sectors that overlap {@code [start, end)}, but no byte before {@code start}. Trailing
+   * zeros do not count, because a damaged length can reach into the preallocated space.
+   */
   private static boolean hasZeroSector(byte[] content, int start, int end) {
     for (int from = start, to; from < end; from = to) {
       to = (from / SECTOR_BYTES + 1) * SECTOR_BYTES;
       if (to <= content.length
           && Arrays.equals(content, from, to, new byte[to - from], 0, to - from)) {
-        return true;
+        return IntStream.range(to, content.length).anyMatch(index -> content[index] != 0);
       }
     }
     return false;

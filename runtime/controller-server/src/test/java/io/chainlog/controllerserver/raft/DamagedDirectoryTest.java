@@ -122,6 +122,21 @@ class DamagedDirectoryTest {
   }
 
   @Test
+  void reportsDamagedLengthThatReachesIntoPreallocatedZeros() throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      group.startAll();
+      group.commitCommands(3);
+    }
+    Path segment = findFile(root, "log_inprogress_\\d+");
+    byte[] content = Arrays.copyOf(Files.readAllBytes(segment), 1 << 16);
+    // The first entry follows the header of 8 bytes, and now has length=16383.
+    content[8] = (byte) 0xff;
+    content[9] = 0x7f;
+
+    assertThat(SegmentDamage.findDamage(segment, content, /* committedEntryCount= */ 0)).isPresent();
+  }
+
+  @Test
   void waitsForOnlyIntactCopyOfCommandAcrossRestarts() throws IOException {
     try (var group = new TestGroup(root, 5)) {
       group.startAll();
