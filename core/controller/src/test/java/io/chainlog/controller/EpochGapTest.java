@@ -1,10 +1,10 @@
 package io.chainlog.controller;
 
-import java.util.concurrent.TimeUnit;
 import static io.chainlog.cluster.ChainConfiguration.LARGE_EPOCH;
 import static io.chainlog.cluster.ChainConfiguration.MIN_HISTORY_EPOCH_GAP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** The gaps between a log's histories, on which Kafka's leader epochs rely. */

@@ -1,13 +1,7 @@
 package io.chainlog.controllerserver;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import io.chainlog.controllerserver.config.ControllerInstrumentation;
-import io.chainlog.controllerserver.raft.RaftReplica;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.chainlog.cluster.admin.AdminCondition;
@@ -17,7 +11,9 @@ import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.controllerserver.config.ControllerConfig;
+import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.config.ControllerPeer;
+import io.chainlog.controllerserver.raft.RaftReplica;
 import io.chainlog.transport.security.SecurityConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,10 +133,13 @@ class ControllerReplacementTest {
           }
         });
 
-    var response = CompletableFuture.supplyAsync(() -> askLeader(createReplacement(oldId, added)), Thread::startVirtualThread);
+    var response =
+        CompletableFuture.supplyAsync(
+            () -> askLeader(createReplacement(oldId, added)), Thread::startVirtualThread);
     await().atMost(Duration.ofSeconds(30)).until(() -> leaderReplica.getMembers().contains(added));
 
-    assertThatThrownBy(() -> response.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    assertThatThrownBy(() -> response.get(2, TimeUnit.SECONDS))
+        .isInstanceOf(TimeoutException.class);
     isBlocking.set(false);
     assertThat(response.get()).isInstanceOf(AdminResponse.Result.class);
   }
@@ -150,7 +153,8 @@ class ControllerReplacementTest {
     startServer(id, ControllerInstrumentation.NONE);
   }
 
-  private void startServer(String id, ControllerInstrumentation instrumentation) throws IOException {
+  private void startServer(String id, ControllerInstrumentation instrumentation)
+      throws IOException {
     var config =
         new ControllerConfig(
             id, root.resolve(id), List.copyOf(peers), "", "", SecurityConfig.LOOPBACK_ONLY);

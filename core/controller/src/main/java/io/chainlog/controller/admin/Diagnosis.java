@@ -267,7 +267,8 @@ record Diagnosis(State state, String reason, String resolution) {
     List<String> divergedIds =
         selectIds(
             view.replicas().values(),
-            holder -> holder.isDiverged() && LogOperations.findNeededRanges(view, holder).isEmpty());
+            holder ->
+                holder.isDiverged() && LogOperations.findNeededRanges(view, holder).isEmpty());
     return divergedIds.isEmpty()
         ? ADD_NODE
         : "%s, or run: chainlog log delete-replica %s --node %s"

@@ -1,17 +1,17 @@
 package io.chainlog.controller.admin;
 
-import io.chainlog.controller.planning.CoverageRule;
-import io.chainlog.controller.planning.RecoveryPlanner;
-import io.chainlog.controller.state.DataLoss;
-import io.chainlog.cluster.ReplicaReport;
-import io.chainlog.cluster.OffsetRanges;
-import io.chainlog.cluster.OffsetRange;
-import java.util.List;
 import io.chainlog.cluster.DeletionOrder;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.planning.CoverageRule;
+import io.chainlog.controller.planning.RecoveryPlanner;
 import io.chainlog.controller.planning.ReplicaView;
 import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.DataLoss;
+import java.util.List;
 
 /** Admin requests about one log. */
 final class LogOperations {

@@ -212,7 +212,8 @@ final class ChainPlanner {
             .sorted(Comparator.comparing(learner -> learner.node().isDiskFull()))
             .toList();
     for (ReplicaView learner : readyLearners) {
-      if (missingMemberCount > 0 || (!hasJoined && health.savesCopying(learner))
+      if (missingMemberCount > 0
+          || (!hasJoined && health.savesCopying(learner))
           || (isNeededForReads(learner) && countMembers(ReplicaView::hasAllEntries) == 0)) {
         missingMemberCount--;
         hasJoined = true;

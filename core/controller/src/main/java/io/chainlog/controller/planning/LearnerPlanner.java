@@ -130,7 +130,8 @@ final class LearnerPlanner {
         .filter(holder -> holder.hasAllEntries() && canReplicate(holder))
         .max(
             Comparator.comparing(
-                    (ReplicaView holder) -> view.getChain().learners().contains(holder.getIdentity()))
+                    (ReplicaView holder) ->
+                        view.getChain().learners().contains(holder.getIdentity()))
                 .thenComparing(ReplicaView::getEndPosition))
         .ifPresent(learners::add);
   }

@@ -258,7 +258,9 @@ public final class LogEditor {
     return this;
   }
 
-  /** An ended process can stay listed until its node has deleted a diverged replica and rejoined. */
+  /**
+   * An ended process can stay listed until its node has deleted a diverged replica and rejoined.
+   */
   private void retainListedReplica(NodeIdentity listed) {
     addHolder(listed.nodeId());
     deletions.removeIf(

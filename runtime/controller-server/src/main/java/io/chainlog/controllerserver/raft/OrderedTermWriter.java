@@ -45,7 +45,8 @@ final class OrderedTermWriter implements RaftStorageMetadataFile {
       field.setAccessible(true);
       return field.get(owner);
     } catch (ReflectiveOperationException exception) {
-      throw new LinkageError("cannot read field=%s of %s".formatted(name, owner.getClass()), exception);
+      throw new LinkageError(
+          "cannot read field=%s of %s".formatted(name, owner.getClass()), exception);
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.chainlog.controllerserver.raft;
 
-import java.util.concurrent.locks.LockSupport;
 import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.config.ControllerPeer;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.logging.Level;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -317,8 +317,8 @@ public final class RaftReplica implements Closeable {
   }
 
   /**
-   * Changes the voters by joint consensus, once each new one has nearly caught up. They are added as
-   * voters: a promoted listener cannot vote until the leader changes. It fails unless the voters
+   * Changes the voters by joint consensus, once each new one has nearly caught up. They are added
+   * as voters: a promoted listener cannot vote until the leader changes. It fails unless the voters
    * are still {@code expectedMembers}. Ratis keeps the address of a new voter for good, so that
    * must have passed {@link #probeController}.
    */

@@ -1,6 +1,5 @@
 package io.chainlog.controllerserver.raft;
 
-import java.util.stream.IntStream;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
@@ -89,8 +89,8 @@ record SegmentDamage(Path segment, int intactLength) {
   }
 
   /**
-   * Checks the sectors that overlap {@code [start, end)}, but no byte before {@code start}. Trailing
-   * zeros do not count, because a damaged length can reach into the preallocated space.
+   * Checks the sectors that overlap {@code [start, end)}, but no byte before {@code start}.
+   * Trailing zeros do not count, because a damaged length can reach into the preallocated space.
    */
   private static boolean hasZeroSector(byte[] content, int start, int end) {
     for (int from = start, to; from < end; from = to) {

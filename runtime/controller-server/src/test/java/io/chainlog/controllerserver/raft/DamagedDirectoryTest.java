@@ -133,7 +133,8 @@ class DamagedDirectoryTest {
     content[8] = (byte) 0xff;
     content[9] = 0x7f;
 
-    assertThat(SegmentDamage.findDamage(segment, content, /* committedEntryCount= */ 0)).isPresent();
+    assertThat(SegmentDamage.findDamage(segment, content, /* committedEntryCount= */ 0))
+        .isPresent();
   }
 
   @Test

@@ -1,10 +1,5 @@
 package io.chainlog.controllerserver.raft;
 
-import org.apache.ratis.server.storage.RaftStorageMetadata;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Callable;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,20 +8,22 @@ import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.controllerserver.filter.PeerStatus;
-import io.chainlog.testkit.ExpectedFailure;
 import io.chainlog.transport.security.CredentialClock;
 import io.chainlog.transport.security.SecurityConfig;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
@@ -48,6 +45,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 import org.apache.ratis.util.ProtoUtils;
@@ -354,7 +352,8 @@ class RpcFilterTest {
         () -> {
           long writtenTerm = term.incrementAndGet();
           writeVote(writtenTerm, LOCAL_ID);
-          assertThat(voter.getFiles().getTermFile().readTerm(0)).isGreaterThanOrEqualTo(writtenTerm);
+          assertThat(voter.getFiles().getTermFile().readTerm(0))
+              .isGreaterThanOrEqualTo(writtenTerm);
           return writtenTerm;
         };
 
@@ -377,7 +376,10 @@ class RpcFilterTest {
   }
 
   private void writeVote(long term, RaftPeerId candidateId) throws IOException {
-    voter.getDivision().getRaftLog().persistMetadata(RaftStorageMetadata.valueOf(term, candidateId));
+    voter
+        .getDivision()
+        .getRaftLog()
+        .persistMetadata(RaftStorageMetadata.valueOf(term, candidateId));
   }
 
   @Test
