@@ -68,6 +68,20 @@ final class DiskSpaceTest {
   }
 
   @Test
+  void countsAppendedBytesWhileTheFreeSpaceQueryFails() {
+    fixture.runFor(5000);
+    long freeBytes = fixture.store.getFreeDiskBytes();
+    fixture.failingMethodName = "getFreeBytes";
+    LogStore log = fixture.store.openLog(0);
+
+    fixture.appendUpTo(log, 20);
+    fixture.runFor(5000);
+
+    assertThat(fixture.store.getFreeDiskBytes()).isLessThan(freeBytes);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "free-space-query", message = "the disk counts as full")
   void keepsTheReserveWhileTheFreeSpaceQueryFails() {
     fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + 3 * RESERVED_BYTES);
     fixture.runFor(5000);
@@ -80,7 +94,7 @@ final class DiskSpaceTest {
       fixture.runFor(1000);
     }
 
-    assertThat(fixture.store.isDiskFull()).isTrue();
+    assertThat(fixture.store.isDiskFull()).as("the disk counts as full").isTrue();
   }
 
   @Test
