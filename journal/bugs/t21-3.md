@@ -1,4 +1,4 @@
-# t21-3: a restarted disk queue sent finished events again (also t21-1, t21-2)
+# t21-3: a restarted disk queue sent finished events again
 
 - **Found by:** A model tester, on real processes.
 - **Symptom:** While an event of another log waited, a clean restart appended a refused event after its successor (t21-3). It listed a resent event as undeliverable again, whose next resend was a duplicate after a trim (t21-2). It gave up 20,000 acknowledged and trimmed events at 8 a second, while new ones waited (t21-1).
