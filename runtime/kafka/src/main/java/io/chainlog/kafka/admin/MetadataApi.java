@@ -6,6 +6,7 @@ import io.chainlog.kafka.cluster.Broker;
 import io.chainlog.kafka.cluster.ChainConfirmation;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
+import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
@@ -125,7 +126,7 @@ public final class MetadataApi {
   private static void addLeaderEpochs(ClusterView view, MetadataResponseTopic topic) {
     for (MetadataResponsePartition partition : topic.partitions()) {
       partition.setLeaderEpoch(
-          view.findLeaderEpoch(new LogName(topic.name(), partition.partitionIndex())));
+          LeaderEpochs.toMetadataEpoch(view.findLeaderEpoch(new LogName(topic.name(), partition.partitionIndex())), /* hasLeader= */ partition.leaderId() >= 0));
     }
   }
 

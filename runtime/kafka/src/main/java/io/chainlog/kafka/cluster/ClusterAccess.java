@@ -1,10 +1,12 @@
 package io.chainlog.kafka.cluster;
 
 import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.LogRange;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * The gateway's access to the cluster.
@@ -17,12 +19,23 @@ public record ClusterAccess(
     EventLoop loop,
     Supplier<ChainlogClient> clientSupplier,
     Supplier<CompletableFuture<ClusterView>> viewSupplier) {
+  /** A log that cannot answer must not delay the others until the native client's timeout. */
+  public static final int RANGE_TIMEOUT_MS = 1000;
+
   public ChainlogClient getClient() {
     return clientSupplier.get();
   }
 
   public CompletableFuture<ClusterView> getView() {
     return viewSupplier.get();
+  }
+
+  /** Returns the result of {@code query}, or a retryable failure after {@link #RANGE_TIMEOUT_MS}. */
+  public CompletableFuture<LogRange> applyRangeTimeout(CompletableFuture<LogRange> query) {
+    CompletableFuture<Boolean> timeout = startTimer(RANGE_TIMEOUT_MS);
+    var _ = query.whenComplete((_, _) -> timeout.complete(false));
+    return timeout.thenCompose(
+        _ -> query.isDone() ? query : CompletableFuture.failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception()));
   }
 
   /** Returns a future that completes on the loop after {@code delayMs}. */

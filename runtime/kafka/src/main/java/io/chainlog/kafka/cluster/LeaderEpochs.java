@@ -33,6 +33,14 @@ public final class LeaderEpochs {
     return leaderEpoch <= Integer.MAX_VALUE ? (int) leaderEpoch : NO_EPOCH;
   }
 
+  /**
+   * librdkafka validates its position only if the epoch rises while there is a leader. It must not
+   * learn a shared epoch from the fence that precedes that leader.
+   */
+  public static int toMetadataEpoch(int leaderEpoch, boolean hasLeader) {
+    return hasLeader || leaderEpoch <= MAX_EXACT_EPOCH ? leaderEpoch : NO_EPOCH;
+  }
+
   /** Some clients send 0 for an absent epoch. No log has it. */
   public static int normalizeEpoch(int clientEpoch) {
     return clientEpoch > 0 ? clientEpoch : NO_EPOCH;

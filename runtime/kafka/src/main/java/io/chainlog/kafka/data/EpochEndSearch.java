@@ -4,6 +4,7 @@ import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LostRangeMessage;
 import java.util.Optional;
@@ -17,11 +18,8 @@ record EpochEndSearch(ChainlogClient client, String address, LogName log, long c
   /**
    * Returns the offset of the first readable entry of a later epoch, or else the end of the log.
    */
-  CompletableFuture<Long> findEndOffset() {
-    return client
-        .getOffsetRangeFromMember(address, log)
-        .thenCompose(
-            range -> searchRange(range.startOffset(), range.latestOffset(), range.latestOffset()));
+  CompletableFuture<Long> findEndOffset(LogRange range) {
+    return searchRange(range.startOffset(), range.latestOffset(), range.latestOffset());
   }
 
   /** Returns {@code defaultOffset} if {@code [fromOffset, toOffset)} has no such entry. */

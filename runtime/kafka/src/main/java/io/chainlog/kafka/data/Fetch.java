@@ -35,9 +35,6 @@ public final class Fetch {
   /** A request with a large minimum size reads its entries again at most this often. */
   private static final int REREAD_INTERVAL_MS = 50;
 
-  /** A log that cannot answer must not delay the others until the native client's timeout. */
-  private static final int RANGE_TIMEOUT_MS = 1000;
-
   private final ClusterAccess cluster;
   private final ChainlogClient client;
   private final MemoryGate memory;
@@ -67,7 +64,7 @@ public final class Fetch {
   }
 
   public CompletableFuture<FetchResponseData> runFetch() {
-    CompletableFuture<Boolean> timer = cluster.startTimer(RANGE_TIMEOUT_MS);
+    CompletableFuture<Boolean> timer = cluster.startTimer(ClusterAccess.RANGE_TIMEOUT_MS);
     return Results.mapAll(partitions, partition -> partition.queryRange(exchange, timer))
         .whenComplete((_, _) -> timer.complete(false))
         .thenComposeAsync(_ -> readAndRespond(), cluster.loop());

@@ -90,8 +90,7 @@ public final class LeaderEpochApi {
   private CompletableFuture<Long> queryLocalHistory(
       ClusterView view, LogName log, ChainConfiguration chain, long chainEpoch) {
     return cluster
-        .getClient()
-        .getOffsetRange(log)
+        .applyRangeTimeout(cluster.getClient().getOffsetRange(log))
         .thenCompose(
             range ->
                 view.getLocalReplicas()
@@ -116,7 +115,7 @@ public final class LeaderEpochApi {
             .filter(memberAddress -> !memberAddress.isEmpty())
             .findFirst()
             .orElseThrow(Errors.NOT_LEADER_OR_FOLLOWER::exception);
-    return new EpochEndSearch(cluster.getClient(), address, log, chainEpoch).findEndOffset();
+    return cluster.applyRangeTimeout(cluster.getClient().getOffsetRangeFromMember(address, log)).thenCompose(new EpochEndSearch(cluster.getClient(), address, log, chainEpoch)::findEndOffset);
   }
 
   /** A head only appends, so a position is valid up to the end of the term of its epoch. */

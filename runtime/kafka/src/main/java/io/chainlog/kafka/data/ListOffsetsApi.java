@@ -122,9 +122,11 @@ public final class ListOffsetsApi {
       LogName log, int logId, @Nullable String localAddress, ListOffsetsPartition request) {
     ChainlogClient client = cluster.getClient();
     int leaderEpoch = LeaderEpochs.normalizeEpoch(request.currentLeaderEpoch());
-    return (localAddress == null
+    CompletableFuture<LogRange> query = localAddress == null
             ? client.getOffsetRange(log)
-            : client.getOffsetRangeFromMember(localAddress, log))
+            : client.getOffsetRangeFromMember(localAddress, log);
+    // A client that names an epoch is a consumer, which retries and fetches on this connection.
+    return (leaderEpoch == LeaderEpochs.NO_EPOCH ? query : cluster.applyRangeTimeout(query))
         .thenApply(
             range -> request.timestamp() == LATEST ? range.latestOffset() : range.startOffset())
         .thenCompose(

@@ -12,6 +12,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderEpochsTest {
   @ParameterizedTest
+  @ValueSource(longs = {2, 3_000_000_000L})
+  void raisesTheEpochInMetadataWhenAFencedLogGetsALeader(long fencedEpoch) {
+    assertThat(LeaderEpochs.toMetadataEpoch(toLeaderEpoch(0, fencedEpoch + 1), /* hasLeader= */ true))
+        .isGreaterThan(LeaderEpochs.toMetadataEpoch(toLeaderEpoch(0, fencedEpoch), /* hasLeader= */ false));
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1, 16_383})
   void separatesHistoriesAfterFourYearsWithoutControllers(int logId) {
     for (long epoch = 1; epoch < Duration.ofDays(4 * 366).toMillis(); epoch += 9_999_991) {
