@@ -493,23 +493,35 @@ final class KafkaProtocolIT {
     startCluster(2, 1);
     topic = "parcels";
     runCommand("topic create parcels --logs 1 --chain-length 2 --min-chain-length 2");
-    var log = cluster.waitUntilWhole(Clusters.TIMEOUT).logs().stream().filter(each -> each.topic().equals(topic)).findAny().orElseThrow();
-    socket = openSocket(cluster.getNodes().indexOf(cluster.getProcess(log.members().getLast().node())));
+    var log =
+        cluster.waitUntilWhole(Clusters.TIMEOUT).logs().stream()
+            .filter(each -> each.topic().equals(topic))
+            .findAny()
+            .orElseThrow();
+    socket =
+        openSocket(cluster.getNodes().indexOf(cluster.getProcess(log.members().getLast().node())));
     cluster.getProcess(log.members().getFirst().node()).killProcess();
     int leaderEpoch = LeaderEpochs.toLeaderEpoch(log.logId(), log.epoch());
     var request = new OffsetForLeaderEpochRequestData();
-    request.topics().add(
-        new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
-            .setTopic(topic)
-            .setPartitions(List.of(new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition().setLeaderEpoch(leaderEpoch))));
+    request
+        .topics()
+        .add(
+            new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
+                .setTopic(topic)
+                .setPartitions(
+                    List.of(
+                        new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition()
+                            .setLeaderEpoch(leaderEpoch))));
 
     Clusters.createWait("the refusal")
         .until(
             () -> {
               long startNanos = System.nanoTime();
               var response = socket.callApi(request, 3, new OffsetForLeaderEpochResponseData());
-              assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(9));
-              return response.topics().find(topic).partitions().getFirst().errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code();
+              assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                  .isLessThan(Duration.ofSeconds(9));
+              return response.topics().find(topic).partitions().getFirst().errorCode()
+                  == Errors.NOT_LEADER_OR_FOLLOWER.code();
             });
   }
 

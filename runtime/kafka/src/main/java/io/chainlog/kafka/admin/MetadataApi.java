@@ -126,7 +126,9 @@ public final class MetadataApi {
   private static void addLeaderEpochs(ClusterView view, MetadataResponseTopic topic) {
     for (MetadataResponsePartition partition : topic.partitions()) {
       partition.setLeaderEpoch(
-          LeaderEpochs.toMetadataEpoch(view.findLeaderEpoch(new LogName(topic.name(), partition.partitionIndex())), /* hasLeader= */ partition.leaderId() >= 0));
+          LeaderEpochs.toMetadataEpoch(
+              view.findLeaderEpoch(new LogName(topic.name(), partition.partitionIndex())),
+              /* hasLeader= */ partition.leaderId() >= 0));
     }
   }
 

@@ -30,12 +30,17 @@ public record ClusterAccess(
     return viewSupplier.get();
   }
 
-  /** Returns the result of {@code query}, or a retryable failure after {@link #RANGE_TIMEOUT_MS}. */
+  /**
+   * Returns the result of {@code query}, or a retryable failure after {@link #RANGE_TIMEOUT_MS}.
+   */
   public CompletableFuture<LogRange> applyRangeTimeout(CompletableFuture<LogRange> query) {
     CompletableFuture<Boolean> timeout = startTimer(RANGE_TIMEOUT_MS);
     var _ = query.whenComplete((_, _) -> timeout.complete(false));
     return timeout.thenCompose(
-        _ -> query.isDone() ? query : CompletableFuture.failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception()));
+        _ ->
+            query.isDone()
+                ? query
+                : CompletableFuture.failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception()));
   }
 
   /** Returns a future that completes on the loop after {@code delayMs}. */

@@ -115,7 +115,10 @@ public final class LeaderEpochApi {
             .filter(memberAddress -> !memberAddress.isEmpty())
             .findFirst()
             .orElseThrow(Errors.NOT_LEADER_OR_FOLLOWER::exception);
-    return cluster.applyRangeTimeout(cluster.getClient().getOffsetRangeFromMember(address, log)).thenCompose(new EpochEndSearch(cluster.getClient(), address, log, chainEpoch)::findEndOffset);
+    return cluster
+        .applyRangeTimeout(cluster.getClient().getOffsetRangeFromMember(address, log))
+        .thenCompose(
+            new EpochEndSearch(cluster.getClient(), address, log, chainEpoch)::findEndOffset);
   }
 
   /** A head only appends, so a position is valid up to the end of the term of its epoch. */

@@ -122,7 +122,8 @@ public final class ListOffsetsApi {
       LogName log, int logId, @Nullable String localAddress, ListOffsetsPartition request) {
     ChainlogClient client = cluster.getClient();
     int leaderEpoch = LeaderEpochs.normalizeEpoch(request.currentLeaderEpoch());
-    CompletableFuture<LogRange> query = localAddress == null
+    CompletableFuture<LogRange> query =
+        localAddress == null
             ? client.getOffsetRange(log)
             : client.getOffsetRangeFromMember(localAddress, log);
     // A client that names an epoch is a consumer, which retries and fetches on this connection.

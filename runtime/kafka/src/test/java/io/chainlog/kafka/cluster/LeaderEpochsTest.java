@@ -14,8 +14,10 @@ class LeaderEpochsTest {
   @ParameterizedTest
   @ValueSource(longs = {2, 3_000_000_000L})
   void raisesTheEpochInMetadataWhenAFencedLogGetsALeader(long fencedEpoch) {
-    assertThat(LeaderEpochs.toMetadataEpoch(toLeaderEpoch(0, fencedEpoch + 1), /* hasLeader= */ true))
-        .isGreaterThan(LeaderEpochs.toMetadataEpoch(toLeaderEpoch(0, fencedEpoch), /* hasLeader= */ false));
+    assertThat(
+            LeaderEpochs.toMetadataEpoch(toLeaderEpoch(0, fencedEpoch + 1), /* hasLeader= */ true))
+        .isGreaterThan(
+            LeaderEpochs.toMetadataEpoch(toLeaderEpoch(0, fencedEpoch), /* hasLeader= */ false));
   }
 
   @ParameterizedTest
