@@ -87,6 +87,9 @@ final class QueueSender {
    */
   void stopThread() {
     stopSending(new IOException("it is closed"));
+    if (Thread.currentThread().equals(thread)) {
+      refusedEvents.finishReportedEvent();
+    }
     boolean wasInterrupted = false;
     while (thread.isAlive() && !Thread.currentThread().equals(thread)) {
       try {

@@ -23,6 +23,9 @@ final class RefusedEvents {
   private final RetryTimer retryTimer = new RetryTimer();
   private long unsavedPosition = Long.MAX_VALUE;
 
+  /** Null unless the listener runs for a saved event. */
+  private @Nullable Runnable pendingFinish;
+
   /** Null unless an event may be unsaved. */
   private @Nullable IOException failure;
 
@@ -49,10 +52,18 @@ final class RefusedEvents {
     if (event.mark() == null) {
       journal.markEvent(event, new ResultMark(Objects.requireNonNull(result.errorCode()), false));
     }
-    boolean isSaved = runSaveStep(event, result, () -> saveEvent(event, result));
+    if (runSaveStep(event, result, () -> saveEvent(event, result))) {
+      pendingFinish = () -> runSaveStep(event, result, () -> finishEvent(event, result));
+    }
     notifier.run();
-    if (isSaved) {
-      runSaveStep(event, result, () -> finishEvent(event, result));
+    finishReportedEvent();
+  }
+
+  /** A listener that closes the queue must call this first, because the mark needs the journal. */
+  void finishReportedEvent() {
+    if (pendingFinish != null) {
+      pendingFinish.run();
+      pendingFinish = null;
     }
   }
 

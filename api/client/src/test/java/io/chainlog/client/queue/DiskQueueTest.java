@@ -19,6 +19,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Header;
 import io.chainlog.protocol.Request;
 import io.chainlog.testkit.ExpectedFailure;
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -571,6 +572,30 @@ class DiskQueueTest {
 
       assertThat(queue.listUndeliverableEvents()).as("listed events").hasSize(1);
     }
+  }
+
+  @Test
+  void listsNoEventAgainThatTheListenerResentBeforeClosing() throws Exception {
+    var openedQueue = new CompletableFuture<DiskQueue>();
+    var closure = new CompletableFuture<Void>();
+    Consumer<AppendResult> listener =
+        result -> {
+          try (DiskQueue queue = openedQueue.join()) {
+            queue.resendEvent(queue.listUndeliverableEvents().get(0), LOG);
+          } catch (IOException e) {
+            closure.completeExceptionally(e);
+          }
+          closure.complete(null);
+        };
+    openedQueue.complete(DiskQueue.open(directory, 1 << 20, server.createOptions().build(), "t", listener));
+    openedQueue.join().enqueueEvent(new LogName(LOG.topic(), 999), "a".getBytes(UTF_8));
+    closure.get();
+    sendAll();
+
+    try (DiskQueue queue = openQueue()) {
+      assertThat(queue.listUndeliverableEvents()).isEmpty();
+    }
+    assertThat(server.getPayloads()).containsExactly("a");
   }
 
   @Test
