@@ -12,12 +12,14 @@ public sealed interface PollReply {
    *
    * @param confirmedSequence the highest poll of this incarnation that arrived before the leader
    *     submitted an entry that has since committed, or 0
+   * @param tableVersion what the node needs to be current, since an earlier update may be lost
    */
   @Tag(1)
   record Accepted(
       long clusterId,
       long incarnation,
       long confirmedSequence,
+      long tableVersion,
       @Nullable TableUpdate update,
       ClusterTime time)
       implements PollReply {}

@@ -63,7 +63,7 @@ final class TestController extends ScriptedController {
                 PollReply.Accepted(
                     long clusterId,
                     long incarnation,
-                    long sequence,
+                    long sequence, long tableVersion,
                     TableUpdate table,
                     var time))
         && table != null) {
@@ -85,6 +85,7 @@ final class TestController extends ScriptedController {
                   clusterId,
                   incarnation,
                   sequence,
+                  tableVersion,
                   update,
                   clusterTimeOffsetMs == 0
                       ? time

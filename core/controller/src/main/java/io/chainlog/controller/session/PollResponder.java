@@ -68,7 +68,7 @@ public final class PollResponder {
     if (authorized) {
       sendUpdate();
     } else {
-      sendAccepted(0, null);
+      sendAccepted(0, 0, null);
     }
   }
 
@@ -112,14 +112,14 @@ public final class PollResponder {
         && unconfirmedPolls.getFirst().commandSequence() <= committedSequence) {
       confirmedSequence = unconfirmedPolls.removeFirst().pollSequence();
     }
-    sendAccepted(confirmedSequence, table.findUpdate(sentVersion));
+    sendAccepted(confirmedSequence, table.getVersion(), table.findUpdate(sentVersion));
     sentVersion = Math.max(sentVersion, table.getVersion());
   }
 
-  private void sendAccepted(long sequence, @Nullable TableUpdate update) {
+  private void sendAccepted(long sequence, long tableVersion, @Nullable TableUpdate update) {
     long clusterId = published.getTable().getClusterId();
     connection.sendReply(
         new PollReply.Accepted(
-            clusterId, identity.incarnation(), sequence, update, published.readTime()));
+            clusterId, identity.incarnation(), sequence, tableVersion, update, published.readTime()));
   }
 }

@@ -445,7 +445,7 @@ public final class NodeCore {
     if (update != null) {
       applyTableUpdate(reply.clusterId(), update);
     }
-    if (update == null || update.version() <= getTable().getVersion()) {
+    if (reply.tableVersion() <= getTable().getVersion()) {
       tableBarrier.handleConfirmation(reply.confirmedSequence());
     }
   }

@@ -161,6 +161,7 @@ public class ScriptedController implements AutoCloseable {
                 CLUSTER_ID,
                 incarnation,
                 poll.sequence(),
+                table == null ? 0 : table.version(),
                 table,
                 new ClusterTime(System.currentTimeMillis(), 1))
             : new PollReply.Rejected(incarnation, reason);

@@ -2,6 +2,8 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.protocol.ErrorCode;
@@ -240,6 +242,20 @@ class AvailabilityScenarioTest extends Scenario {
     assertThat(queryAbsentLog(nodeC)).isEqualTo(ErrorCode.UNKNOWN_LOG);
 
     isolateFromControllers(nodeC);
+
+    assertThat(queryAbsentLog(nodeC)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void refusesNoNewLogAsUnknownAfterALostTableUpdate() {
+    startChain(3);
+    network.dropMessages(
+        (_, to, message) ->
+            to.equals(nodeC.getName())
+                && message instanceof PollReply.Accepted accepted
+                && accepted.update() != null);
+    operator.sendRequest(new AdminRequest.CreateTopic("other", 1, 1, 1, 0, 0));
+    waitUntil("the log exists", () -> nodeA.getProcess().getCore().getTable().findChain(LOG_ID + 1) != null);
 
     assertThat(queryAbsentLog(nodeC)).isEqualTo(ErrorCode.UNAVAILABLE);
   }
