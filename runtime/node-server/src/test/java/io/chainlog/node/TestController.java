@@ -63,7 +63,8 @@ final class TestController extends ScriptedController {
                 PollReply.Accepted(
                     long clusterId,
                     long incarnation,
-                    long sequence, long tableVersion,
+                    long sequence,
+                    long tableVersion,
                     TableUpdate table,
                     var time))
         && table != null) {

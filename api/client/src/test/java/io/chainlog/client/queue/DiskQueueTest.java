@@ -19,7 +19,6 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Header;
 import io.chainlog.protocol.Request;
 import io.chainlog.testkit.ExpectedFailure;
-import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +30,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -587,7 +587,8 @@ class DiskQueueTest {
           }
           closure.complete(null);
         };
-    openedQueue.complete(DiskQueue.open(directory, 1 << 20, server.createOptions().build(), "t", listener));
+    openedQueue.complete(
+        DiskQueue.open(directory, 1 << 20, server.createOptions().build(), "t", listener));
     openedQueue.join().enqueueEvent(new LogName(LOG.topic(), 999), "a".getBytes(UTF_8));
     closure.get();
     sendAll();

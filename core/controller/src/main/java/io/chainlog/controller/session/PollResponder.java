@@ -120,6 +120,11 @@ public final class PollResponder {
     long clusterId = published.getTable().getClusterId();
     connection.sendReply(
         new PollReply.Accepted(
-            clusterId, identity.incarnation(), sequence, tableVersion, update, published.readTime()));
+            clusterId,
+            identity.incarnation(),
+            sequence,
+            tableVersion,
+            update,
+            published.readTime()));
   }
 }

@@ -2,10 +2,10 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainlog.cluster.admin.AdminRequest;
-import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -255,7 +255,9 @@ class AvailabilityScenarioTest extends Scenario {
                 && message instanceof PollReply.Accepted accepted
                 && accepted.update() != null);
     operator.sendRequest(new AdminRequest.CreateTopic("other", 1, 1, 1, 0, 0));
-    waitUntil("the log exists", () -> nodeA.getProcess().getCore().getTable().findChain(LOG_ID + 1) != null);
+    waitUntil(
+        "the log exists",
+        () -> nodeA.getProcess().getCore().getTable().findChain(LOG_ID + 1) != null);
 
     assertThat(queryAbsentLog(nodeC)).isEqualTo(ErrorCode.UNAVAILABLE);
   }
