@@ -11,7 +11,9 @@ import io.chainlog.systemtest.support.KafkaSocket;
 import io.chainlog.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -154,6 +156,34 @@ final class KafkaGroupIT {
   }
 
   @Test
+  void finishesACooperativeRebalanceWithoutTheControllers() throws Exception {
+    var _ = commitAndKillController();
+    var consumer = createConsumer(Map.of("enable.auto.commit", true, "partition.assignment.strategy", CooperativeStickyAssignor.class.getName()));
+    try {
+      consumer.subscribe(List.of(PARTITION.topic(), "checkpoints"));
+      assertThat(consumer.poll(Clusters.TIMEOUT)).isNotEmpty();
+      int generation = consumer.groupMetadata().generationId();
+
+      // The first round revokes a partition. The member then commits, and starts the second.
+      var otherConsumer = createConsumer(Map.of("partition.assignment.strategy", CooperativeStickyAssignor.class.getName()));
+      try {
+        otherConsumer.subscribe(consumer.subscription());
+        Clusters.createWait("the partition of the second member")
+            .until(() -> {
+              consumer.poll(Duration.ofMillis(100));
+              otherConsumer.poll(Duration.ofMillis(100));
+              return !otherConsumer.assignment().isEmpty();
+            });
+        assertThat(otherConsumer.groupMetadata().generationId()).isGreaterThan(generation + 1);
+      } finally {
+        otherConsumer.close(CloseOptions.timeout(Duration.ZERO));
+      }
+    } finally {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+    }
+  }
+
+  @Test
   void listsGroupsWithoutTheControllers() throws Exception {
     var _ = commitAndKillController();
 
@@ -246,7 +276,11 @@ final class KafkaGroupIT {
   }
 
   private KafkaConsumer<String, String> createConsumer() {
-    Map<String, Object> settings =
+    return createConsumer(Map.of());
+  }
+
+  private KafkaConsumer<String, String> createConsumer(Map<String, Object> overrides) {
+    var settings = new HashMap<String, Object>(
         Map.of(
             "bootstrap.servers",
             cluster.getKafkaBootstrap(),
@@ -255,7 +289,8 @@ final class KafkaGroupIT {
             "auto.offset.reset",
             "earliest",
             "enable.auto.commit",
-            false);
+            false));
+    settings.putAll(overrides);
     return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
   }
 }

@@ -28,7 +28,19 @@ final class AssignedTopics {
     if (decoded.userData() != null && decoded.userData().hasRemaining()) {
       return List.of();
     }
-    return decoded.assignedPartitions().stream()
+    return listLogs(decoded);
+  }
+
+  /** Returns whether {@code subscription} owns a partition that {@code assignment} lacks. */
+  static boolean hasRevokedLogs(byte[] subscription, byte[] assignment) {
+    Set<LogName> assignedLogs = Set.copyOf(listLogs(decodeAssignment(assignment)));
+    return decodeSubscription(subscription, /* maxVersion= */ 1).ownedPartitions().stream()
+        .flatMap(topic -> topic.partitions().stream().map(index -> new LogName(topic.topic(), index)))
+        .anyMatch(log -> !assignedLogs.contains(log));
+  }
+
+  private static List<LogName> listLogs(ConsumerProtocolAssignment assignment) {
+    return assignment.assignedPartitions().stream()
         .flatMap(
             topic -> topic.partitions().stream().map(index -> new LogName(topic.topic(), index)))
         .toList();
@@ -54,13 +66,18 @@ final class AssignedTopics {
   }
 
   /** Returns no topics for the metadata of another protocol. */
-  static Set<String> listSubscribedTopics(byte[] metadata) {
+  static Set<String> listSubscribedTopics(byte[] subscription) {
+    return Set.copyOf(decodeSubscription(subscription, /* maxVersion= */ 0).topics());
+  }
+
+  private static ConsumerProtocolSubscription decodeSubscription(byte[] subscription, int maxVersion) {
     try {
-      var input = new BoundedReader(ByteBuffer.wrap(metadata));
-      input.readShort();
-      return Set.copyOf(new ConsumerProtocolSubscription(input, (short) 0).topics());
+      var input = new BoundedReader(ByteBuffer.wrap(subscription));
+      // Each version only appends fields. Version 1 adds the owned partitions.
+      var version = (short) Math.clamp(input.readShort(), 0, maxVersion);
+      return new ConsumerProtocolSubscription(input, version);
     } catch (RuntimeException _) {
-      return Set.of();
+      return new ConsumerProtocolSubscription();
     }
   }
 }

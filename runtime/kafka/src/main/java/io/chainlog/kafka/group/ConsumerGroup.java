@@ -263,6 +263,13 @@ final class ConsumerGroup {
     }
   }
 
+  /** A cooperative member also joins again after its assignment has revoked partitions. */
+  boolean needsJoin(String memberId) {
+    GroupMember member = members.get(memberId);
+    return state == State.PREPARING
+        || (member != null && AssignedTopics.hasRevokedLogs(member.getMetadata(protocolName), member.assignment));
+  }
+
   void expireMembers() {
     long nowMs = clockMs.getAsLong();
     issuedMemberIds.values().removeIf(deadlineMs -> nowMs >= deadlineMs);

@@ -65,7 +65,7 @@ public final class OffsetApis {
         membership -> {
           membership.checkCommit(request.memberId(), request.groupInstanceId(), generation);
           if (!exchange.getView().isCurrent()
-              && membership.getState() == ConsumerGroup.State.PREPARING) {
+              && membership.needsJoin(request.memberId())) {
             // The member would wait for its commit instead of joining again.
             throw Errors.REBALANCE_IN_PROGRESS.exception();
           }
