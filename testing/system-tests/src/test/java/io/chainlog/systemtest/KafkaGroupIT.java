@@ -13,11 +13,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
-import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -158,22 +158,31 @@ final class KafkaGroupIT {
   @Test
   void finishesACooperativeRebalanceWithoutTheControllers() throws Exception {
     var _ = commitAndKillController();
-    var consumer = createConsumer(Map.of("enable.auto.commit", true, "partition.assignment.strategy", CooperativeStickyAssignor.class.getName()));
+    var consumer =
+        createConsumer(
+            Map.of(
+                "enable.auto.commit",
+                true,
+                "partition.assignment.strategy",
+                CooperativeStickyAssignor.class.getName()));
     try {
       consumer.subscribe(List.of(PARTITION.topic(), "checkpoints"));
       assertThat(consumer.poll(Clusters.TIMEOUT)).isNotEmpty();
       int generation = consumer.groupMetadata().generationId();
 
       // The first round revokes a partition. The member then commits, and starts the second.
-      var otherConsumer = createConsumer(Map.of("partition.assignment.strategy", CooperativeStickyAssignor.class.getName()));
+      var otherConsumer =
+          createConsumer(
+              Map.of("partition.assignment.strategy", CooperativeStickyAssignor.class.getName()));
       try {
         otherConsumer.subscribe(consumer.subscription());
         Clusters.createWait("the partition of the second member")
-            .until(() -> {
-              consumer.poll(Duration.ofMillis(100));
-              otherConsumer.poll(Duration.ofMillis(100));
-              return !otherConsumer.assignment().isEmpty();
-            });
+            .until(
+                () -> {
+                  consumer.poll(Duration.ofMillis(100));
+                  otherConsumer.poll(Duration.ofMillis(100));
+                  return !otherConsumer.assignment().isEmpty();
+                });
         assertThat(otherConsumer.groupMetadata().generationId()).isGreaterThan(generation + 1);
       } finally {
         otherConsumer.close(CloseOptions.timeout(Duration.ZERO));
@@ -280,16 +289,17 @@ final class KafkaGroupIT {
   }
 
   private KafkaConsumer<String, String> createConsumer(Map<String, Object> overrides) {
-    var settings = new HashMap<String, Object>(
-        Map.of(
-            "bootstrap.servers",
-            cluster.getKafkaBootstrap(),
-            "group.id",
-            "billing",
-            "auto.offset.reset",
-            "earliest",
-            "enable.auto.commit",
-            false));
+    var settings =
+        new HashMap<String, Object>(
+            Map.of(
+                "bootstrap.servers",
+                cluster.getKafkaBootstrap(),
+                "group.id",
+                "billing",
+                "auto.offset.reset",
+                "earliest",
+                "enable.auto.commit",
+                false));
     settings.putAll(overrides);
     return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
   }

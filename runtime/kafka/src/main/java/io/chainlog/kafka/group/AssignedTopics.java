@@ -35,7 +35,8 @@ final class AssignedTopics {
   static boolean hasRevokedLogs(byte[] subscription, byte[] assignment) {
     Set<LogName> assignedLogs = Set.copyOf(listLogs(decodeAssignment(assignment)));
     return decodeSubscription(subscription, /* maxVersion= */ 1).ownedPartitions().stream()
-        .flatMap(topic -> topic.partitions().stream().map(index -> new LogName(topic.topic(), index)))
+        .flatMap(
+            topic -> topic.partitions().stream().map(index -> new LogName(topic.topic(), index)))
         .anyMatch(log -> !assignedLogs.contains(log));
   }
 
@@ -70,7 +71,8 @@ final class AssignedTopics {
     return Set.copyOf(decodeSubscription(subscription, /* maxVersion= */ 0).topics());
   }
 
-  private static ConsumerProtocolSubscription decodeSubscription(byte[] subscription, int maxVersion) {
+  private static ConsumerProtocolSubscription decodeSubscription(
+      byte[] subscription, int maxVersion) {
     try {
       var input = new BoundedReader(ByteBuffer.wrap(subscription));
       // Each version only appends fields. Version 1 adds the owned partitions.

@@ -267,7 +267,8 @@ final class ConsumerGroup {
   boolean needsJoin(String memberId) {
     GroupMember member = members.get(memberId);
     return state == State.PREPARING
-        || (member != null && AssignedTopics.hasRevokedLogs(member.getMetadata(protocolName), member.assignment));
+        || (member != null
+            && AssignedTopics.hasRevokedLogs(member.getMetadata(protocolName), member.assignment));
   }
 
   void expireMembers() {

@@ -64,8 +64,7 @@ public final class OffsetApis {
     Consumer<ConsumerGroup> memberCheck =
         membership -> {
           membership.checkCommit(request.memberId(), request.groupInstanceId(), generation);
-          if (!exchange.getView().isCurrent()
-              && membership.needsJoin(request.memberId())) {
+          if (!exchange.getView().isCurrent() && membership.needsJoin(request.memberId())) {
             // The member would wait for its commit instead of joining again.
             throw Errors.REBALANCE_IN_PROGRESS.exception();
           }
