@@ -16,3 +16,10 @@
   vote needs two syncs in one request of 2 s, so no election can end from 1 s on.
 - **Cost:** An election that `LeaderWatch` does not start comes after 1 to 2 s instead of 1 to 1.5 s. A leader that commits
   nothing in repeated terms stays for up to 16 s.
+- **Second fix:** `AdaptiveTimeouts` raises the shortest election timeout to four times the last write of the term, up to 12 s and for
+  one minute. `CommitWatchdog` gets the same extension, and a candidate repeats failed requests for votes during it. Nothing changes
+  below 250 ms for a write. Ratis has no hook, so this replaces a final field; if a JDK refuses that, the controller warns and keeps
+  the fixed timeouts. `RpcFilterTest.extendsElectionAfterSlowTermWrite` failed without it. In one run each of a new script, the first
+  append after the crash took 11 s instead of 24 s with syncs of 800 ms, and 36 s with 1.5 s, where none had succeeded in 65 s.
+- **Open:** A controller learns the duration only from its own finished write, so the first rounds can still time out.
+  `completesElectionWhoseSyncsExceedRequestTimeout` is expected to fail.

@@ -26,6 +26,7 @@ final class CommitWatchdog {
   /** One thread calls this after every {@link LeaderWatch#CHECK_INTERVAL_MS}. */
   void runCheck(LocalVoter voter) throws IOException {
     RaftServer.Division division = voter.getDivision();
+    timeoutMs = Math.max(timeoutMs, MIN_TIMEOUT_MS + AdaptiveTimeouts.getExtensionMs(division));
     boolean leadsOthers =
         division.getInfo().isLeader() && voter.getMembership().listIds().size() > 1;
     if (recordCheck(

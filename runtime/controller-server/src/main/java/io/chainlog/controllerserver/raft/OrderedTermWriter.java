@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.concurrent.atomic.AtomicReference;
@@ -13,6 +14,8 @@ import org.apache.ratis.server.storage.RaftStorageMetadataFile;
  */
 final class OrderedTermWriter implements RaftStorageMetadataFile {
   private final RaftStorageMetadataFile file;
+  private volatile long writeEndNanos;
+  private volatile long writeDurationMs;
 
   private OrderedTermWriter(RaftStorageMetadataFile file) {
     this.file = file;
@@ -31,12 +34,27 @@ final class OrderedTermWriter implements RaftStorageMetadataFile {
   }
 
   @Override
-  public synchronized void persist(RaftStorageMetadata next) throws IOException {
+  public void persist(RaftStorageMetadata next) throws IOException {
+    long startNanos = System.nanoTime();
+    if (writeIfCurrent(next)) {
+      writeEndNanos = System.nanoTime();
+      writeDurationMs = TimeUnit.NANOSECONDS.toMillis(writeEndNanos - startNanos);
+    }
+  }
+
+  /** Returns the duration of the last write, or 0 if that was over a minute ago. */
+  long getRecentWriteDurationMs() {
+    return System.nanoTime() - writeEndNanos < TimeUnit.MINUTES.toNanos(1) ? writeDurationMs : 0;
+  }
+
+  private synchronized boolean writeIfCurrent(RaftStorageMetadata next) throws IOException {
     long storedTerm = file.getMetadata().getTerm();
     boolean hasVote = !next.getVotedFor().toString().isEmpty();
-    if (next.getTerm() > storedTerm || (next.getTerm() == storedTerm && hasVote)) {
+    if (next.getTerm() > storedTerm || (next.getTerm() == storedTerm && hasVote && !next.equals(file.getMetadata()))) {
       file.persist(next);
+      return true;
     }
+    return false;
   }
 
   private static Object readField(Object owner, String name) {

@@ -118,6 +118,7 @@ public final class RaftReplica implements Closeable {
     this.filter = filter;
     this.server = server;
     division = server.getDivision(RaftFiles.RATIS_GROUP);
+    AdaptiveTimeouts.installTimeouts(division);
     voter = new LocalVoter(division, directory);
     monitor =
         new PeerMonitor(

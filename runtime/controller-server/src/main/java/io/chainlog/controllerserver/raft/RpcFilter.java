@@ -1,5 +1,7 @@
 package io.chainlog.controllerserver.raft;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.controllerserver.filter.PeerStatus;
@@ -154,13 +156,35 @@ final class RpcFilter {
       return callPeer(rpc, request);
     }
     RaftSettings.extendFirstElectionTimeout(getServer(voter).getProperties());
-    RequestVoteReplyProto reply = callPeer(rpc, request);
+    RequestVoteReplyProto reply = callVoter(voter, rpc, request);
     // Its own vote must be durable before it can win.
     voter.syncTerm();
     if (reply.getServerReply().getSuccess() && awaitConfirmationRound(voter, request)) {
       return callPeer(rpc, request);
     }
     return reply;
+  }
+
+  /** The deadline of a call is fixed, so an extended election repeats a failed one. */
+  private RequestVoteReplyProto callVoter(
+      LocalVoter voter,
+      Call<RequestVoteRequestProto, RequestVoteReplyProto> rpc,
+      RequestVoteRequestProto request)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return callPeer(rpc, request);
+      } catch (IOException exception) {
+        // Ratis interrupts the threads of an election when it ends.
+        if (Thread.currentThread().isInterrupted()
+            || TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
+                >= AdaptiveTimeouts.getExtensionMs(voter.getDivision())) {
+          throw exception;
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LeaderWatch.CHECK_INTERVAL_MS));
+      }
+    }
   }
 
   RequestVoteReplyProto handleVoteRequest(RequestVoteRequestProto request) throws IOException {

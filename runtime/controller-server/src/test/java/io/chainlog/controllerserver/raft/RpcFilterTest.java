@@ -375,6 +375,32 @@ class RpcFilterTest {
     assertThat(getLogDirectory().resolve("raft-meta")).content().contains("term=3", "votedFor=c1");
   }
 
+  /** The test holds the writer's lock, as a slow sync would. */
+  @Test
+  void extendsElectionAfterSlowTermWrite() throws Exception {
+    var vote = new FutureTask<>(() -> server.requestVote(createVoteRequest(PEER_ID, LOCAL_ID, 1)));
+    synchronized (voter.getDivision().getRaftStorage().getMetadataFile()) {
+      Thread thread = Thread.ofPlatform().start(vote);
+      TestGroup.createWait()
+          .during(Duration.ofSeconds(2))
+          .until(() -> thread.getState() == Thread.State.BLOCKED);
+    }
+    vote.get();
+    assertThat(voter.getDivision().properties().minRpcTimeoutMs()).isGreaterThan(7000);
+    var callCount = new AtomicLong();
+
+    filter.sendVoteRequest(
+        request -> {
+          if (callCount.incrementAndGet() == 1) {
+            throw new IOException("injected timeout");
+          }
+          return RpcFilter.createRefusal(request);
+        },
+        createVoteRequest(LOCAL_ID, PEER_ID, 1));
+
+    assertThat(callCount).hasValue(2);
+  }
+
   private void writeVote(long term, RaftPeerId candidateId) throws IOException {
     voter
         .getDivision()
