@@ -7,3 +7,5 @@
 - **Test:** `MaintenanceTest.replacesDrainingNodeThatRestartsInMaintenance` failed without the fix.
 - **Rerun:** Its script passed in one run.
 - **Cost:** None.
+- **Second fix:** Without a spare, the chains stayed short (t26-3). A draining node in maintenance now rejoins a short chain. The same
+  test failed without that.

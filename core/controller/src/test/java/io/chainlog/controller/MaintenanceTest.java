@@ -202,8 +202,10 @@ class MaintenanceTest {
     node.killProcess();
     drained.runFor(2000);
     node.startProcess();
+    drained.waitUntil(20_000, () -> drained.getMemberIds().contains(node.id));
     ModelNode spare = drained.addNode();
 
+    drained.waitUntil(20_000, () -> !drained.getMemberIds().contains(node.id));
     drained.waitUntilWhole(20_000);
 
     assertThat(drained.getMemberIds()).contains(spare.id).doesNotContain(node.id);

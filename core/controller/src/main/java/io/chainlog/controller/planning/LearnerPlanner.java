@@ -330,8 +330,13 @@ final class LearnerPlanner {
 
   /** A full or draining node is used only for a replica that it has and that the log needs. */
   private boolean canRemainLearner(ReplicaView replica) {
+    NodeView node = replica.node();
+    boolean returnsFromMaintenance =
+        node.isInMaintenanceFor(view.getChain().logId())
+            && !node.isDiskFull()
+            && health.countWritableMembers() < view.topic().chainLength();
     return canReplicate(replica)
-        && (!isLeaving(replica.node()) || (isUrgent && replica.report() != null));
+        && (!isLeaving(node) || ((isUrgent || returnsFromMaintenance) && replica.report() != null));
   }
 
   private static boolean canReplicate(ReplicaView replica) {
