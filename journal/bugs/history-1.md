@@ -7,5 +7,11 @@
   is not before the recorded time. Each poll also says whether the node's clock has kept pace with the cluster time, which outlasts any outage of the controllers.
 - **Test:** The slow cases of `ClusterTimeTest.ignoresStepOrDriftOfOneOfTwoHosts` and `followsSteadyHostAfterOutageOfControllers` failed without the fix.
 - **Rerun:** Its two scripts passed in one run each.
-- **Open:** After a start of every process on the only two hosts, a clock that is slow by less than the outage counts. The same readings result from
-  a shorter outage and a fast clock on the other host, so no rule is right for both. Waiting would stop appends at a skew of 1 s. `ignoresHostThatIsSlowByLessThanAgeOfRecordedTime` is expected to fail.
+- **Second fix:** After a start of every process on the only two hosts, the recorded time chose the clock, so the error could be as
+  long as the outage. A slow clock after a long outage gives the same readings as a fast one after a short outage, so that rule is
+  gone. Above a disagreement of 5 s, restarted heads and retention by age now wait until the clocks agree.
+  `leavesTimePendingAfterColdStartUntilOnlyTwoHostsAgree` failed without that.
+- **Cost:** Such a cluster admits no appends until the clock is corrected. Status says so.
+- **Open:** Up to 5 s, the earlier clock counts, so timestamps and trims can be that much early. Waiting from 1 s on was tried:
+  simulated clusters of two, whose correct clocks differ by up to 4 s, then never recovered. `ignoresSlightlySlowHostAfterColdStart` is
+  expected to fail.

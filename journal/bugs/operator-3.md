@@ -11,3 +11,5 @@
 - **Remaining assumption:** none can close the last window. An appended entry commits whenever a majority returns, and the client
   cannot learn that before then.
   `AdminConditionTest.appliesNoChangeIfMajorityIsLostAtItsSubmission` is an expected failure.
+- **Alternatives:** A deadline that is checked when the entry applies must come from a later entry, to be equal on all controllers.
+  That entry can itself be written in time and commit late.

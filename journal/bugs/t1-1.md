@@ -15,3 +15,6 @@
 - **Open:** A copy that advertises the original's address looks like a restart after a power loss. One that polls after a restart of the controllers, while
   no registered process does, looks like a moved cluster. A block-level copy has no local difference either. It is the only disk left and lacks synced writes.
   `DataDirectoryTest.refusesCopyOfSoleMemberThatAdvertisesSameAddress` is expected to fail.
+- **Alternatives:** Neither was implemented. Requiring `declare-lost` after every crash of a sole member only moves the decision to an
+  operator who reaches the same address. Requiring it after a restart of the controllers would keep a restored copy of the cluster from
+  starting beside its original, because that command refuses a node whose address answers.

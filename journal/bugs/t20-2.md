@@ -1,4 +1,4 @@
-# t20-2: Spares without the log replaced all members with full disks (also t22-1 and t22-2)
+# t20-2: Spares without the log replaced all members with full disks (also t20-3, t22-1 and t22-2)
 
 - **Found by:** two model testers.
 - **Symptom:** No older entry was readable during the copy, or at all if the log did not fit on the spares. A lower size limit then

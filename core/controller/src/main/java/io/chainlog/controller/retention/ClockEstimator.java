@@ -67,7 +67,6 @@ public final class ClockEstimator {
 
   private final Map<String, Sample> samples = new TreeMap<>();
   private final LongSupplier wallClock;
-  private final LongSupplier recordedTime;
   private final Supplier<Stream<NodeDescriptor>> expectedNodes;
   private Estimate estimate = Estimate.UNKNOWN;
   private long updateTimeMs;
@@ -77,13 +76,10 @@ public final class ClockEstimator {
   /** The last offset that several hosts have established. A correct clock stays close to it. */
   private @Nullable Long referenceOffsetMs;
 
-  /** {@code recordedTime} returns the last cluster time in the replicated state. */
   public ClockEstimator(
       LongSupplier wallClock,
-      LongSupplier recordedTime,
       Supplier<Stream<NodeDescriptor>> expectedNodes) {
     this.expectedNodes = expectedNodes;
-    this.recordedTime = recordedTime;
     this.wallClock = wallClock;
   }
 
@@ -209,17 +205,22 @@ public final class ClockEstimator {
     Long selectedMs = null;
     if (disagreementMs > ClusterTime.MAX_SKEW_MS && hostCount < ClusterTime.QUORUM) {
       if (hostCount == 2) {
-        selectedMs = findContinuedVote(votes, nowMs);
+        selectedMs = findContinuedVote(votes);
+        if (selectedMs == null && !isHostMissing && disagreementMs <= MAX_DISAGREEMENT_MS) {
+          selectedMs = medianMs;
+        }
       } else if (isHostMissing) {
         selectedMs = findSteadyVote();
       }
-      if (selectedMs == null && isHostMissing) {
+      // The recorded time breaks no tie: a slow clock after a long outage gives the same readings
+      // as a fast clock on the other host after a short one.
+      if (selectedMs == null && (isHostMissing || hostCount == 2)) {
         estimate = Estimate.PENDING;
         return;
       }
     }
     if (selectedMs == null
-        && disagreementMs <= (hostCount == 2 ? ClusterTime.MAX_SKEW_MS : MAX_DISAGREEMENT_MS)) {
+        && disagreementMs <= MAX_DISAGREEMENT_MS) {
       estimate = new Estimate(medianMs, hostCount);
       // The reference must not follow a drifting clock up to the limit of the disagreement.
       if (hostCount > 1
@@ -230,9 +231,6 @@ public final class ClockEstimator {
       }
       return;
     }
-    if (selectedMs == null && hostCount == 2) {
-      selectedMs = guessOneOfTwoVotes(votes, nowMs);
-    }
     if (selectedMs == null) {
       estimate = Estimate.UNKNOWN;
     } else {
@@ -242,7 +240,7 @@ public final class ClockEstimator {
   }
 
   /** Returns the one of the sorted {@code votes} that continues the cluster time, or null. */
-  private @Nullable Long findContinuedVote(List<Long> votes, long nowMs) {
+  private @Nullable Long findContinuedVote(List<Long> votes) {
     if (referenceOffsetMs != null) {
       List<Long> steadyVotes = filterVotes(votes, referenceOffsetMs, ClusterTime.MAX_SKEW_MS);
       if (!steadyVotes.isEmpty()) {
@@ -251,11 +249,7 @@ public final class ClockEstimator {
             steadyVotes, Comparator.comparingLong(vote -> Math.abs(vote - referenceMs)));
       }
     }
-    Long steadyVote = findSteadyVote();
-    List<Long> plausibleVotes = filterPlausibleVotes(votes, nowMs);
-    return steadyVote == null && plausibleVotes.size() == 1
-        ? plausibleVotes.getFirst()
-        : steadyVote;
+    return findSteadyVote();
   }
 
   /** Returns the vote of the only host that has kept pace with the time of earlier leaders. */
@@ -265,27 +259,6 @@ public final class ClockEstimator {
       return null;
     }
     return steadySamples.getFirst().offsetMs;
-  }
-
-  /** A vote before the recorded time is slow, however close it is. */
-  private List<Long> filterPlausibleVotes(List<Long> votes, long nowMs) {
-    return filterVotes(votes, recordedTime.getAsLong() - nowMs, SAMPLE_EXPIRY_MS);
-  }
-
-  /** Returns the lower of the sorted {@code votes} of the only two hosts, or null. */
-  private @Nullable Long guessOneOfTwoVotes(List<Long> votes, long nowMs) {
-    List<Long> plausibleVotes = filterPlausibleVotes(votes, nowMs);
-    if (!plausibleVotes.isEmpty()) {
-      return plausibleVotes.getFirst();
-    }
-    // A tie would be worse, because a node that restarts during one uses its own clock unchecked.
-    if (votes.getLast() - votes.getFirst() <= MAX_DISAGREEMENT_MS) {
-      return votes.getFirst();
-    }
-    // The leader may share a fast host's clock, so it can only confirm the lower vote.
-    return Math.abs(votes.getFirst() + nowMs - wallClock.getAsLong()) <= ClusterTime.MAX_SKEW_MS
-        ? votes.getFirst()
-        : null;
   }
 
   private static String getHost(NodeDescriptor node) {
