@@ -8,10 +8,11 @@
 - **Test:** The slow cases of `ClusterTimeTest.ignoresStepOrDriftOfOneOfTwoHosts` and `followsSteadyHostAfterOutageOfControllers` failed without the fix.
 - **Rerun:** Its two scripts passed in one run each.
 - **Second fix:** After a start of every process on the only two hosts, the recorded time chose the clock, so the error could be as
-  long as the outage. A slow clock after a long outage gives the same readings as a fast one after a short outage, so that rule is
-  gone. Above a disagreement of 5 s, restarted heads and retention by age now wait until the clocks agree.
+  long as the outage. A slow clock after a long outage gives the same readings as a fast one after a short outage, so it now only excludes an earlier clock.
+  Above a disagreement of 5 s, restarted heads and retention by age now wait until the clocks agree.
   `leavesTimePendingAfterColdStartUntilOnlyTwoHostsAgree` failed without that.
 - **Cost:** Such a cluster admits no appends until the clock is corrected. Status says so.
 - **Open:** Up to 5 s, the earlier clock counts, so timestamps and trims can be that much early. Waiting from 1 s on was tried:
   simulated clusters of two, whose correct clocks differ by up to 4 s, then never recovered. `ignoresSlightlySlowHostAfterColdStart` is
   expected to fail.
+- **Second rerun:** With a clock that was 7 s slow, a new script failed before the second fix and passed after it.

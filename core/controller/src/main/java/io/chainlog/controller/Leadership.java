@@ -112,6 +112,7 @@ final class Leadership {
     clock =
         new ClockEstimator(
             scheduler::getWallClockMillis,
+            state::getRecordedTimeMs,
             () ->
                 state.getNodes().stream()
                     .filter(node -> node.presence() == NodeRecord.Presence.EXPECTED)

@@ -1,6 +1,5 @@
 package io.chainlog.controller;
 
-import io.chainlog.testkit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ClusterTime;
@@ -8,6 +7,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.controller.retention.ClockEstimator;
+import io.chainlog.testkit.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -76,7 +76,7 @@ class ClusterTimeTest {
     long trueTimeMs = cluster.scheduler.getWallClockMillis();
     cluster.nodes.getFirst().clockSkewMs = 30 * DAY_MS;
     var clock =
-        new ClockEstimator(() -> trueTimeMs + 30 * DAY_MS, Stream::empty);
+        new ClockEstimator(() -> trueTimeMs + 30 * DAY_MS, () -> trueTimeMs - 500, Stream::empty);
 
     cluster.nodes.forEach(node -> clock.recordPoll(node.createPoll(), 0));
 
@@ -123,7 +123,7 @@ class ClusterTimeTest {
     cluster.nodes.getFirst().clockSkewMs = skewMs;
     cluster.nodes.getLast().clockSteady = true;
     var clock =
-        new ClockEstimator(() -> trueTimeMs + skewMs, Stream::empty);
+        new ClockEstimator(() -> trueTimeMs + skewMs, () -> trueTimeMs - DAY_MS, Stream::empty);
 
     cluster.nodes.forEach(node -> clock.recordPoll(node.createPoll(), 0));
 
@@ -154,7 +154,7 @@ class ClusterTimeTest {
   void ignoresEarlierReadingOfClockThatIsSteadyAgain() {
     var cluster = new ModelCluster(2);
     long trueTimeMs = cluster.scheduler.getWallClockMillis();
-    var clock = new ClockEstimator(() -> trueTimeMs, Stream::empty);
+    var clock = new ClockEstimator(() -> trueTimeMs, () -> trueTimeMs - DAY_MS, Stream::empty);
     ModelNode node = cluster.nodes.getFirst();
     node.clockSkewMs = DAY_MS;
     clock.recordPoll(node.createPoll(), 0);
@@ -174,7 +174,7 @@ class ClusterTimeTest {
     NodeDescriptor absentNode = cluster.nodes.getLast().createPoll().node();
     var clock =
         new ClockEstimator(
-            () -> trueTimeMs + (isLeaderWrong ? DAY_MS : 0), () -> Stream.of(absentNode));
+            () -> trueTimeMs + (isLeaderWrong ? DAY_MS : 0), () -> 0, () -> Stream.of(absentNode));
 
     for (ModelNode node : cluster.nodes.subList(0, 2)) {
       node.hostLabel = "shared";
@@ -187,28 +187,17 @@ class ClusterTimeTest {
         .isEqualTo(isLeaderWrong ? new ClusterTime(trueTimeMs, 1) : ClusterTime.PENDING);
   }
 
-  /** The second clock has stood still during the outage, and so continues the recorded time. */
-  @ParameterizedTest
-  @ValueSource(longs = {-60_000, -100_000})
-  void leavesTimePendingAfterColdStartUntilOnlyTwoHostsAgree(long skewMs) {
+  @Test
+  @ExpectedFailure(bug = "history-1", message = "time after a leader change")
+  void ignoresHostThatIsSlowByLessThanAgeOfRecordedTime() {
     var cluster = new ModelCluster(2);
-    cluster.runFor(3000);
-    byte[] snapshot = cluster.core.createSnapshot();
-    cluster.core.handleLeadershipLoss();
-    cluster.nodes.forEach(ModelNode::killProcess);
-    cluster.scheduler.skipTime(100_000);
-    ModelNode node = cluster.nodes.getFirst();
-    node.clockSkewMs = skewMs;
+    long trueTimeMs = cluster.scheduler.getWallClockMillis();
+    cluster.nodes.getFirst().clockSkewMs = -4000;
+    var clock = new ClockEstimator(() -> trueTimeMs, () -> trueTimeMs - 10_000, Stream::empty);
 
-    cluster.restartControllers(snapshot);
-    cluster.nodes.forEach(ModelNode::startProcess);
-    cluster.runFor(5000);
+    cluster.nodes.forEach(node -> clock.recordPoll(node.createPoll(), 0));
 
-    assertThat(node.clusterTime).isEqualTo(ClusterTime.PENDING);
-    node.clockSkewMs = 0;
-    cluster.runFor(3000);
-    assertThat(cluster.scheduler.getWallClockMillis() - node.clusterTime.timeMs())
-        .isBetween(0L, 200L);
+    assertThat(clock.getTimeMs(0)).as("time after a leader change").isEqualTo(trueTimeMs);
   }
 
   @Test
@@ -236,16 +225,28 @@ class ClusterTimeTest {
     assertThat(cluster.listTopics().getFirst().ageLimitSuspended()).isTrue();
   }
 
-  @Test
-  @ExpectedFailure(bug = "history-1", message = "time after a leader change")
-  void ignoresSlightlySlowHostAfterColdStart() {
+  /** The second clock has stood still during the outage, and so continues the recorded time. */
+  @ParameterizedTest
+  @ValueSource(longs = {-60_000, -100_000})
+  void leavesTimePendingAfterColdStartUntilOnlyTwoHostsAgree(long skewMs) {
     var cluster = new ModelCluster(2);
-    long trueTimeMs = cluster.scheduler.getWallClockMillis();
-    cluster.nodes.getFirst().clockSkewMs = -4000;
-    var clock = new ClockEstimator(() -> trueTimeMs, Stream::empty);
+    cluster.sendAdmin(new AdminRequest.CreateTopic(ModelCluster.TOPIC, 1, 2, 2, 0, 0));
+    cluster.runFor(3000);
+    byte[] snapshot = cluster.core.createSnapshot();
+    cluster.core.handleLeadershipLoss();
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.scheduler.skipTime(100_000);
+    ModelNode node = cluster.nodes.getFirst();
+    node.clockSkewMs = skewMs;
 
-    cluster.nodes.forEach(node -> clock.recordPoll(node.createPoll(), 0));
+    cluster.restartControllers(snapshot);
+    cluster.nodes.forEach(ModelNode::startProcess);
+    cluster.runFor(5000);
 
-    assertThat(clock.getTimeMs(0)).as("time after a leader change").isEqualTo(trueTimeMs);
+    assertThat(node.clusterTime).isEqualTo(ClusterTime.PENDING);
+    node.clockSkewMs = 0;
+    cluster.runFor(3000);
+    assertThat(cluster.scheduler.getWallClockMillis() - node.clusterTime.timeMs())
+        .isBetween(0L, 200L);
   }
 }

@@ -67,6 +67,7 @@ public final class ClockEstimator {
 
   private final Map<String, Sample> samples = new TreeMap<>();
   private final LongSupplier wallClock;
+  private final LongSupplier recordedTime;
   private final Supplier<Stream<NodeDescriptor>> expectedNodes;
   private Estimate estimate = Estimate.UNKNOWN;
   private long updateTimeMs;
@@ -76,10 +77,13 @@ public final class ClockEstimator {
   /** The last offset that several hosts have established. A correct clock stays close to it. */
   private @Nullable Long referenceOffsetMs;
 
+  /** {@code recordedTime} returns the last cluster time in the replicated state. */
   public ClockEstimator(
       LongSupplier wallClock,
+      LongSupplier recordedTime,
       Supplier<Stream<NodeDescriptor>> expectedNodes) {
     this.expectedNodes = expectedNodes;
+    this.recordedTime = recordedTime;
     this.wallClock = wallClock;
   }
 
@@ -205,15 +209,13 @@ public final class ClockEstimator {
     Long selectedMs = null;
     if (disagreementMs > ClusterTime.MAX_SKEW_MS && hostCount < ClusterTime.QUORUM) {
       if (hostCount == 2) {
-        selectedMs = findContinuedVote(votes);
+        selectedMs = findContinuedVote(votes, nowMs);
         if (selectedMs == null && !isHostMissing && disagreementMs <= MAX_DISAGREEMENT_MS) {
           selectedMs = medianMs;
         }
       } else if (isHostMissing) {
         selectedMs = findSteadyVote();
       }
-      // The recorded time breaks no tie: a slow clock after a long outage gives the same readings
-      // as a fast clock on the other host after a short one.
       if (selectedMs == null && (isHostMissing || hostCount == 2)) {
         estimate = Estimate.PENDING;
         return;
@@ -240,7 +242,7 @@ public final class ClockEstimator {
   }
 
   /** Returns the one of the sorted {@code votes} that continues the cluster time, or null. */
-  private @Nullable Long findContinuedVote(List<Long> votes) {
+  private @Nullable Long findContinuedVote(List<Long> votes, long nowMs) {
     if (referenceOffsetMs != null) {
       List<Long> steadyVotes = filterVotes(votes, referenceOffsetMs, ClusterTime.MAX_SKEW_MS);
       if (!steadyVotes.isEmpty()) {
@@ -249,7 +251,13 @@ public final class ClockEstimator {
             steadyVotes, Comparator.comparingLong(vote -> Math.abs(vote - referenceMs)));
       }
     }
-    return findSteadyVote();
+    // The recorded time is only a lower bound, because the duration of an outage is unknown.
+    long minVoteMs = recordedTime.getAsLong() - nowMs - ClusterTime.MAX_SKEW_MS;
+    List<Long> plausibleVotes = votes.stream().filter(vote -> vote >= minVoteMs).toList();
+    Long steadyVote = findSteadyVote();
+    return steadyVote == null && plausibleVotes.size() == 1
+        ? plausibleVotes.getFirst()
+        : steadyVote;
   }
 
   /** Returns the vote of the only host that has kept pace with the time of earlier leaders. */
