@@ -210,7 +210,8 @@ public final class ClockEstimator {
     if (disagreementMs > ClusterTime.MAX_SKEW_MS && hostCount < ClusterTime.QUORUM) {
       if (hostCount == 2) {
         selectedMs = findContinuedVote(votes, nowMs);
-        if (selectedMs == null && !isHostMissing && disagreementMs <= MAX_DISAGREEMENT_MS) {
+        boolean awaitsHost = isHostMissing && nowMs - firstSampleTimeMs < SAMPLE_EXPIRY_MS;
+        if (selectedMs == null && !awaitsHost && disagreementMs <= MAX_DISAGREEMENT_MS) {
           selectedMs = medianMs;
         }
       } else if (isHostMissing) {
