@@ -252,11 +252,11 @@ public final class ClockEstimator {
             steadyVotes, Comparator.comparingLong(vote -> Math.abs(vote - referenceMs)));
       }
     }
-    // The recorded time is only a lower bound, because the duration of an outage is unknown.
-    long minVoteMs = recordedTime.getAsLong() - nowMs - ClusterTime.MAX_SKEW_MS;
-    List<Long> plausibleVotes = votes.stream().filter(vote -> vote >= minVoteMs).toList();
+    // The recorded time can refute only the earlier clock, because an outage has no time limit.
+    long recordedOffsetMs = recordedTime.getAsLong() - nowMs;
+    List<Long> plausibleVotes = filterVotes(votes, recordedOffsetMs, SAMPLE_EXPIRY_MS);
     Long steadyVote = findSteadyVote();
-    return steadyVote == null && plausibleVotes.size() == 1
+    return steadyVote == null && plausibleVotes.equals(List.of(votes.getLast()))
         ? plausibleVotes.getFirst()
         : steadyVote;
   }
