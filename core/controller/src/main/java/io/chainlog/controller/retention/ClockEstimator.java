@@ -222,8 +222,7 @@ public final class ClockEstimator {
         return;
       }
     }
-    if (selectedMs == null
-        && disagreementMs <= MAX_DISAGREEMENT_MS) {
+    if (selectedMs == null && disagreementMs <= MAX_DISAGREEMENT_MS) {
       estimate = new Estimate(medianMs, hostCount);
       // The reference must not follow a drifting clock up to the limit of the disagreement.
       if (hostCount > 1

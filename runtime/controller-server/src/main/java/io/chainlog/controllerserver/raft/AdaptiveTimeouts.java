@@ -2,10 +2,10 @@ package io.chainlog.controllerserver.raft;
 
 import java.lang.reflect.Field;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.LoggerFactory;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.TimeDuration;
+import org.slf4j.LoggerFactory;
 
 /** Extends the election timeouts of Ratis, so that the syncs of a vote fit on a slow disk. */
 final class AdaptiveTimeouts implements DivisionProperties {
@@ -74,7 +74,8 @@ final class AdaptiveTimeouts implements DivisionProperties {
   }
 
   private long computeExtensionMs() {
-    long requiredMs = Math.min(SYNCS_PER_ELECTION * writer.getRecentWriteDurationMs(), MAX_TIMEOUT_MS);
+    long requiredMs =
+        Math.min(SYNCS_PER_ELECTION * writer.getRecentWriteDurationMs(), MAX_TIMEOUT_MS);
     return Math.max(0, requiredMs - configured.minRpcTimeoutMs());
   }
 }

@@ -1,8 +1,8 @@
 package io.chainlog.controllerserver.raft;
 
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
@@ -50,7 +50,8 @@ final class OrderedTermWriter implements RaftStorageMetadataFile {
   private synchronized boolean writeIfCurrent(RaftStorageMetadata next) throws IOException {
     long storedTerm = file.getMetadata().getTerm();
     boolean hasVote = !next.getVotedFor().toString().isEmpty();
-    if (next.getTerm() > storedTerm || (next.getTerm() == storedTerm && hasVote && !next.equals(file.getMetadata()))) {
+    if (next.getTerm() > storedTerm
+        || (next.getTerm() == storedTerm && hasVote && !next.equals(file.getMetadata()))) {
       file.persist(next);
       return true;
     }
