@@ -122,6 +122,9 @@ final class Leadership {
   }
 
   void startLeadership() {
+    if (environment.isLogCurrent() && !state.getSettings().restore().awaitsNodes()) {
+      clock.recordFailover();
+    }
     submitStart(readClockMs());
     scheduler.schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::handleTick);
   }

@@ -249,4 +249,18 @@ class ClusterTimeTest {
     assertThat(cluster.scheduler.getWallClockMillis() - node.clusterTime.timeMs())
         .isBetween(0L, 200L);
   }
+
+  @Test
+  void followsRecordedTimeAfterFailoverIfNoHostIsSteady() {
+    var cluster = new ModelCluster(2);
+    cluster.runFor(3000);
+    ModelNode node = cluster.nodes.getFirst();
+    node.clockSkewMs = DAY_MS;
+
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    cluster.runFor(3000);
+
+    assertThat(cluster.scheduler.getWallClockMillis() - node.clusterTime.timeMs())
+        .isBetween(0L, 200L);
+  }
 }

@@ -70,6 +70,7 @@ public final class ClockEstimator {
   private final LongSupplier recordedTime;
   private final Supplier<Stream<NodeDescriptor>> expectedNodes;
   private Estimate estimate = Estimate.UNKNOWN;
+  private boolean followsFailover;
   private long updateTimeMs;
   private long firstSampleTimeMs;
   private Set<String> skewedProcesses = Set.of();
@@ -85,6 +86,11 @@ public final class ClockEstimator {
     this.expectedNodes = expectedNodes;
     this.recordedTime = recordedTime;
     this.wallClock = wallClock;
+  }
+
+  /** States that most controllers have kept running, so that the recorded time is recent. */
+  public void recordFailover() {
+    followsFailover = true;
   }
 
   public void recordPoll(Poll poll, long nowMs) {
@@ -251,11 +257,11 @@ public final class ClockEstimator {
             steadyVotes, Comparator.comparingLong(vote -> Math.abs(vote - referenceMs)));
       }
     }
-    // The recorded time can refute only the earlier clock, because an outage has no time limit.
+    // After an outage of unknown duration, the recorded time can refute only the earlier clock.
     long recordedOffsetMs = recordedTime.getAsLong() - nowMs;
     List<Long> plausibleVotes = filterVotes(votes, recordedOffsetMs, SAMPLE_EXPIRY_MS);
     Long steadyVote = findSteadyVote();
-    return steadyVote == null && plausibleVotes.equals(List.of(votes.getLast()))
+    return steadyVote == null && plausibleVotes.size() == 1 && (followsFailover || plausibleVotes.contains(votes.getLast()))
         ? plausibleVotes.getFirst()
         : steadyVote;
   }

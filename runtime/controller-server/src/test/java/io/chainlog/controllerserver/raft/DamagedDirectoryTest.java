@@ -60,6 +60,10 @@ class DamagedDirectoryTest {
           group.commitCommands(3);
           group.assertNothingLost();
           String follower = group.findFollowers().getFirst();
+          // A follower that was refilled from the log writes its snapshot after it has applied it.
+          TestGroup.createWait()
+              .ignoreExceptions()
+              .until(() -> Files.exists(findFile(group.getDirectory(follower), pattern)));
           group.stopReplica(follower);
           damageFile(findFile(group.getDirectory(follower), pattern), damage);
           group.startReplica(follower);
