@@ -261,7 +261,9 @@ public final class ClockEstimator {
     long recordedOffsetMs = recordedTime.getAsLong() - nowMs;
     List<Long> plausibleVotes = filterVotes(votes, recordedOffsetMs, SAMPLE_EXPIRY_MS);
     Long steadyVote = findSteadyVote();
-    return steadyVote == null && plausibleVotes.size() == 1 && (followsFailover || plausibleVotes.contains(votes.getLast()))
+    return steadyVote == null
+            && plausibleVotes.size() == 1
+            && (followsFailover || plausibleVotes.contains(votes.getLast()))
         ? plausibleVotes.getFirst()
         : steadyVote;
   }
