@@ -57,18 +57,7 @@ final class KafkaGroupIT {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void commitsAndRebalancesWhileALogIsUnavailable(boolean hasLeaderEpoch) throws Exception {
-    cluster =
-        LocalCluster.startCluster(
-            Clusters.createOptions(directory, 2, 1)
-                .setChainLength(1)
-                .setControllerCount(1)
-                .setServesKafka(true)
-                .build());
-    Cli.createCli(cluster)
-        .runCommand("topic create checkpoints --logs 1 --chain-length 1 --min-chain-length 1")
-        .assertSuccess();
-    LocalProcess holder = findHead(PARTITION.topic());
-    assertThat(findHead("checkpoints")).isNotEqualTo(holder);
+    LocalProcess holder = startSeparateHolder();
     produceRecord();
     var consumer = createConsumer();
     try {
@@ -101,6 +90,46 @@ final class KafkaGroupIT {
     } finally {
       consumer.close(CloseOptions.timeout(Duration.ZERO));
     }
+  }
+
+  @Test
+  void fetchesTheOffsetOfAnUnavailableLogWithoutTheControllers() throws Exception {
+    LocalProcess holder = startSeparateHolder();
+    produceRecord();
+    try (var consumer = createConsumer()) {
+      consumer.subscribe(List.of(PARTITION.topic()));
+      assertThat(consumer.poll(Clusters.TIMEOUT)).hasSize(1);
+      consumer.commitSync(Clusters.TIMEOUT);
+    }
+    holder.killProcess();
+    cluster.getControllers().getFirst().killProcess();
+    int coordinatorIndex = 1 - cluster.getNodes().indexOf(holder);
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().get(coordinatorIndex))) {
+      socket.waitForControllerLoss();
+    }
+
+    try (var consumer = createConsumer()) {
+      assertThat(consumer.committed(Set.of(PARTITION), Duration.ofSeconds(45)))
+          .extractingByKey(PARTITION)
+          .returns(1L, OffsetAndMetadata::offset);
+    }
+  }
+
+  /** Returns the only holder of the partition. Another node holds {@code checkpoints}. */
+  private LocalProcess startSeparateHolder() {
+    cluster =
+        LocalCluster.startCluster(
+            Clusters.createOptions(directory, 2, 1)
+                .setChainLength(1)
+                .setControllerCount(1)
+                .setServesKafka(true)
+                .build());
+    Cli.createCli(cluster)
+        .runCommand("topic create checkpoints --logs 1 --chain-length 1 --min-chain-length 1")
+        .assertSuccess();
+    LocalProcess holder = findHead(PARTITION.topic());
+    assertThat(findHead("checkpoints")).isNotEqualTo(holder);
+    return holder;
   }
 
   private LocalProcess commitAndKillController() throws Exception {

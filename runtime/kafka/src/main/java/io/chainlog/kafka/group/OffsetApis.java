@@ -249,6 +249,10 @@ public final class OffsetApis {
     if (!exchange.getSoftware().validatesCommittedOffsets()) {
       return verified;
     }
+    if (!exchange.getView().isCurrent()) {
+      // The connection would be closed before the timeout.
+      exchange.allowWaitWithoutControllers();
+    }
     CompletableFuture<Boolean> timeout = cluster.startTimer(GroupStore.VERIFICATION_TIMEOUT_MS);
     var _ = verified.whenComplete((_, _) -> timeout.complete(false));
     return timeout.thenCompose(
