@@ -94,14 +94,7 @@ final class KafkaGroupIT {
 
   @Test
   void fetchesTheOffsetOfAnUnavailableLogWithoutTheControllers() throws Exception {
-    LocalProcess holder = startSeparateHolder();
-    produceRecord();
-    try (var consumer = createConsumer()) {
-      consumer.subscribe(List.of(PARTITION.topic()));
-      assertThat(consumer.poll(Clusters.TIMEOUT)).hasSize(1);
-      consumer.commitSync(Clusters.TIMEOUT);
-    }
-    holder.killProcess();
+    LocalProcess holder = commitAndKillHolder();
     cluster.getControllers().getFirst().killProcess();
     int coordinatorIndex = 1 - cluster.getNodes().indexOf(holder);
     try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().get(coordinatorIndex))) {
@@ -113,6 +106,54 @@ final class KafkaGroupIT {
           .extractingByKey(PARTITION)
           .returns(1L, OffsetAndMetadata::offset);
     }
+  }
+
+  @Test
+  void namesNoCoordinatorIfOnlyChainsOfOneAreConfirmed() throws Exception {
+    cluster =
+        LocalCluster.startCluster(
+            Clusters.createOptions(directory, 2, 1).setControllerCount(1).setServesKafka(true).build());
+    Cli cli = Cli.createCli(cluster);
+    cli.runCommand("topic create checkpoints --logs 1 --chain-length 2").assertSuccess();
+    cli.runCommand("topic create audit --logs 48 --chain-length 1").assertSuccess();
+    cluster.waitUntilWhole(Clusters.TIMEOUT);
+    // To the first node, this equals a partition from all servers.
+    cluster.getControllers().getFirst().killProcess();
+    cluster.getNodes().getLast().killProcess();
+
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
+      socket.waitForControllerLoss();
+      var request = new FindCoordinatorRequestData().setKey("billing");
+      // Read leases may outlast the contact.
+      Clusters.createWait("the refusal")
+          .until(() -> socket.callApi(request, 0, new FindCoordinatorResponseData()).errorCode() != 0);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "t27-4", message = "records of the readable topic")
+  void readsOtherLogsWithASessionBelowTheVerificationTimeout() throws Exception {
+    var _ = commitAndKillHolder();
+
+    var consumer = createConsumer(Map.of("session.timeout.ms", 1000, "heartbeat.interval.ms", 200));
+    try {
+      consumer.subscribe(List.of(PARTITION.topic(), "checkpoints"));
+      assertThat(consumer.poll(Duration.ofSeconds(15))).as("records of the readable topic").isNotEmpty();
+    } finally {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+    }
+  }
+
+  private LocalProcess commitAndKillHolder() throws Exception {
+    LocalProcess holder = startSeparateHolder();
+    produceRecord();
+    try (var consumer = createConsumer()) {
+      consumer.subscribe(List.of(PARTITION.topic()));
+      assertThat(consumer.poll(Clusters.TIMEOUT)).hasSize(1);
+      consumer.commitSync(Clusters.TIMEOUT);
+    }
+    holder.killProcess();
+    return holder;
   }
 
   /** Returns the only holder of the partition. Another node holds {@code checkpoints}. */

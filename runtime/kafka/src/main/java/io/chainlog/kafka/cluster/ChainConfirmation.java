@@ -3,7 +3,9 @@ package io.chainlog.kafka.cluster;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -11,6 +13,11 @@ import java.util.concurrent.TimeUnit;
 public final class ChainConfirmation {
   private static final long CONFIRMATION_TIMEOUT_MS = 1000;
   private static final int MAX_CONFIRMED_LOG_COUNT = 16;
+
+  /** A chain of one passes on a node that is cut off, and {@code checkpoints} selects coordinators. */
+  private static final Comparator<TopicDescriptor> TOPIC_ORDER =
+      Comparator.comparing((TopicDescriptor topic) -> topic.chainLength() == 1)
+          .thenComparing(topic -> !topic.name().equals(TopicNames.CHECKPOINTS));
 
   private ChainConfirmation() {}
 
@@ -20,7 +27,7 @@ public final class ChainConfirmation {
    */
   public static CompletableFuture<Boolean> confirmChains(ClusterAccess cluster, ClusterView view) {
     var queries = new ArrayList<CompletableFuture<LogRange>>();
-    for (TopicDescriptor topic : view.getTopics()) {
+    for (TopicDescriptor topic : view.getTopics().stream().sorted(TOPIC_ORDER).toList()) {
       for (int index = 0; index < topic.logIds().size(); index++) {
         String address = view.findLocalSource(topic, index);
         if (address != null && queries.size() < MAX_CONFIRMED_LOG_COUNT) {
