@@ -112,7 +112,10 @@ final class KafkaGroupIT {
   void namesNoCoordinatorIfOnlyChainsOfOneAreConfirmed() throws Exception {
     cluster =
         LocalCluster.startCluster(
-            Clusters.createOptions(directory, 2, 1).setControllerCount(1).setServesKafka(true).build());
+            Clusters.createOptions(directory, 2, 1)
+                .setControllerCount(1)
+                .setServesKafka(true)
+                .build());
     Cli cli = Cli.createCli(cluster);
     cli.runCommand("topic create checkpoints --logs 1 --chain-length 2").assertSuccess();
     cli.runCommand("topic create audit --logs 48 --chain-length 1").assertSuccess();
@@ -126,7 +129,8 @@ final class KafkaGroupIT {
       var request = new FindCoordinatorRequestData().setKey("billing");
       // Read leases may outlast the contact.
       Clusters.createWait("the refusal")
-          .until(() -> socket.callApi(request, 0, new FindCoordinatorResponseData()).errorCode() != 0);
+          .until(
+              () -> socket.callApi(request, 0, new FindCoordinatorResponseData()).errorCode() != 0);
     }
   }
 
@@ -138,7 +142,9 @@ final class KafkaGroupIT {
     var consumer = createConsumer(Map.of("session.timeout.ms", 1000, "heartbeat.interval.ms", 200));
     try {
       consumer.subscribe(List.of(PARTITION.topic(), "checkpoints"));
-      assertThat(consumer.poll(Duration.ofSeconds(15))).as("records of the readable topic").isNotEmpty();
+      assertThat(consumer.poll(Duration.ofSeconds(15)))
+          .as("records of the readable topic")
+          .isNotEmpty();
     } finally {
       consumer.close(CloseOptions.timeout(Duration.ZERO));
     }

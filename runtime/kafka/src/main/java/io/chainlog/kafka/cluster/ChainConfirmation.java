@@ -14,7 +14,9 @@ public final class ChainConfirmation {
   private static final long CONFIRMATION_TIMEOUT_MS = 1000;
   private static final int MAX_CONFIRMED_LOG_COUNT = 16;
 
-  /** A chain of one passes on a node that is cut off, and {@code checkpoints} selects coordinators. */
+  /**
+   * A chain of one passes on a node that is cut off, and {@code checkpoints} selects coordinators.
+   */
   private static final Comparator<TopicDescriptor> TOPIC_ORDER =
       Comparator.comparing((TopicDescriptor topic) -> topic.chainLength() == 1)
           .thenComparing(topic -> !topic.name().equals(TopicNames.CHECKPOINTS));
