@@ -13,6 +13,6 @@
   `leavesTimePendingAfterColdStartUntilOnlyTwoHostsAgree` failed without that.
 - **Cost:** Such a cluster admits no appends until the clock is corrected. Status says so.
 - **Open:** Up to 5 s, the earlier clock counts, so timestamps and trims can be that much early. Waiting from 1 s on was tried:
-  simulated clusters of two, whose correct clocks differ by up to 4 s, then never recovered. `ignoresSlightlySlowHostAfterColdStart` is
+  simulated clusters of two, whose correct clocks differ by up to 4 s, then never recovered. `ignoresHostThatIsSlowByLessThanAgeOfRecordedTime` is
   expected to fail.
 - **Second rerun:** With a clock that was 7 s slow, a new script failed before the second fix and passed after it.

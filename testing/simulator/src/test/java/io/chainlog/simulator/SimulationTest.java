@@ -3,6 +3,7 @@ package io.chainlog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.simulator.invariant.RareState;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
@@ -15,6 +16,12 @@ import picocli.CommandLine;
 
 class SimulationTest {
   private static final int SEED_COUNT = 4_000;
+
+  @Test
+  @ExpectedFailure(bug = "witness-without-catalog", message = "a restart needs no adoption")
+  void resumesWithoutAdoptionIfANewNodeHasNoCatalog() {
+    assertThat(SeedSummary.runSeeds(15_078_849, 1, 1, 1, _ -> {}).getFailures()).isEmpty();
+  }
 
   @Test
   void keepsEveryPromiseAndReachesTheRareStatesInFixedSeeds() {
