@@ -19,9 +19,9 @@ public sealed interface PollReply {
       long clusterId,
       long incarnation,
       long confirmedSequence,
-      long tableVersion,
       @Nullable TableUpdate update,
-      ClusterTime time)
+      ClusterTime time,
+      long tableVersion)
       implements PollReply {}
 
   /** The controller does not lead. {@code leaderAddress} is empty if it knows no leader. */

@@ -64,9 +64,9 @@ final class TestController extends ScriptedController {
                     long clusterId,
                     long incarnation,
                     long sequence,
-                    long tableVersion,
                     TableUpdate table,
-                    var time))
+                    var time,
+                    long tableVersion))
         && table != null) {
       var update =
           new TableUpdate(
@@ -86,11 +86,11 @@ final class TestController extends ScriptedController {
                   clusterId,
                   incarnation,
                   sequence,
-                  tableVersion,
                   update,
                   clusterTimeOffsetMs == 0
                       ? time
-                      : new ClusterTime(time.timeMs() + clusterTimeOffsetMs, ClusterTime.QUORUM)));
+                      : new ClusterTime(time.timeMs() + clusterTimeOffsetMs, ClusterTime.QUORUM),
+                  tableVersion));
     }
     super.sendMessage(channel, message);
   }

@@ -123,8 +123,8 @@ public final class PollResponder {
             clusterId,
             identity.incarnation(),
             sequence,
-            tableVersion,
             update,
-            published.readTime()));
+            published.readTime(),
+            tableVersion));
   }
 }

@@ -161,9 +161,9 @@ public class ScriptedController implements AutoCloseable {
                 CLUSTER_ID,
                 incarnation,
                 poll.sequence(),
-                table == null ? 0 : table.version(),
                 table,
-                new ClusterTime(System.currentTimeMillis(), 1))
+                new ClusterTime(System.currentTimeMillis(), 1),
+                table == null ? 0 : table.version())
             : new PollReply.Rejected(incarnation, reason);
     sendMessage(channel, new ControlMessage.PollResponse(reply));
   }
