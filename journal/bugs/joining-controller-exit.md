@@ -7,4 +7,4 @@
 - **Test:** `RpcFilterTest.keepsRunningAndVotesWhileItsLogPredatesItsAddition` failed without the fix.
 - **Rerun:** A new script failed before the fix and passed after it, in one run each.
 - **Cost:** After a failed replacement, the new controller runs until it is stopped or added.
-- **Limit:** Ratis adds a voter that is up to 1,000 entries behind, so the command can return before the copy ends. `/ready` of the new controller fails until then.
+- **Later:** The command could return before the copy ended; see [controller-replace-lag](controller-replace-lag.md).
