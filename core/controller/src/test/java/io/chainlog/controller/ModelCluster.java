@@ -189,9 +189,15 @@ final class ModelCluster implements ControllerEnvironment {
 
   /** Previews and confirms the loss of the end of log 0. */
   void acceptDataLoss(long minResumeOffset) {
-    sendAdmin(new AdminRequest.AcceptDataLoss(TOPIC, 0, 0, 0, true));
-    assertThat(sendAdmin(new AdminRequest.AcceptDataLoss(TOPIC, 0, minResumeOffset, 0, false)))
+    assertThat(sendAdmin(previewDataLoss(minResumeOffset)))
         .isInstanceOf(AdminResponse.Result.class);
+  }
+
+  /** Previews the loss of the end of log 0, and returns the request that confirms it. */
+  AdminRequest previewDataLoss(long minResumeOffset) {
+    var base = (AdminResponse.Revision) sendAdmin(new AdminRequest.GetRevision());
+    sendAdmin(new AdminRequest.AcceptDataLoss(TOPIC, 0, 0, 0, true));
+    return new AdminRequest.AcceptDataLoss(TOPIC, 0, minResumeOffset, 0, false, base.revision());
   }
 
   void assertRefusal(AdminResponse response, String expectedFragment) {

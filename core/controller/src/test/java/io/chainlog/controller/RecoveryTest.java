@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.admin.AdminCondition;
+import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.LogStatus;
@@ -198,8 +199,7 @@ class RecoveryTest {
   @Test
   void refusesToLoseMoreThanWasPreviewed() {
     loseAllButShortMiddle();
-    cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true));
-    var confirmation = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false);
+    AdminRequest confirmation = cluster.previewDataLoss(400);
     middle.killProcess();
     assertThat(cluster.sendAdmin(confirmation).toString())
         .contains("would now resume at offset 0, below the accepted offset 400");
@@ -390,14 +390,14 @@ class RecoveryTest {
     assertThat(cluster.sendAdmin(preview).toString()).contains("--resume-offset 400");
     middle.killProcess();
     cluster.runFor(3000);
-    var confirmation = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false);
+    var confirmation = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false, base.revision());
 
     cluster.assertRefusal(cluster.sendAdmin(confirmation), "epoch 1, offset 600, before");
     assertThat(cluster.sendAdmin(preview).toString()).contains("its offsets 200 to 599");
     cluster.assertRefusal(
         cluster.sendAdmin(confirmation, new AdminCondition(0, base.revision(), 0)),
         "is based on revision");
-    assertThat(cluster.sendAdmin(confirmation)).isInstanceOf(AdminResponse.Result.class);
+    cluster.acceptDataLoss(400);
   }
 
   @Test
@@ -406,6 +406,41 @@ class RecoveryTest {
     var base = (AdminResponse.Revision) cluster.sendAdmin(new AdminRequest.GetRevision());
     var preview = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true);
     cluster.sendAdmin(preview);
+    recoverAndLoseLongerSuffix();
+    var confirmation = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false, base.revision());
+
+    cluster.assertRefusal(cluster.sendAdmin(confirmation), "repeat the preview");
+    cluster.sendAdmin(preview);
+    cluster.assertRefusal(
+        cluster.sendAdmin(confirmation, new AdminCondition(0, base.revision(), 0)),
+        "is based on revision");
+    cluster.acceptDataLoss(400);
+  }
+
+  @Test
+  void refusesToConfirmLargerPreviewOfOtherOperator() {
+    loseAllButShortMiddle();
+    AdminRequest outdatedConfirmation = cluster.previewDataLoss(400);
+    recoverAndLoseLongerSuffix();
+    AdminRequest currentConfirmation = cluster.previewDataLoss(400);
+    var current = (AdminResponse.Revision) cluster.sendAdmin(new AdminRequest.GetRevision());
+    AdminRequest legacyConfirmation =
+        AdminJson.decodeRequest(
+            """
+            {"type":"AcceptDataLoss","topic":"events","log":0,"min_resume_offset":400,"preview":false}
+            """);
+
+    for (var condition : List.of(AdminCondition.NONE, new AdminCondition(0, current.revision(), 0))) {
+      cluster.assertRefusal(
+          cluster.sendAdmin(legacyConfirmation, condition), "requires preview_revision");
+      cluster.assertRefusal(
+          cluster.sendAdmin(outdatedConfirmation, condition), "is based on revision");
+    }
+
+    assertThat(cluster.sendAdmin(currentConfirmation)).isInstanceOf(AdminResponse.Result.class);
+  }
+
+  private void recoverAndLoseLongerSuffix() {
     spare.killProcess();
     cluster.endOffset = 2000;
     tail.startProcess();
@@ -415,14 +450,6 @@ class RecoveryTest {
     middle.replicas.get(0).position = new LogPosition(1, 400);
     middle.startProcess();
     cluster.runFor(2000);
-    var confirmation = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false);
-
-    cluster.assertRefusal(cluster.sendAdmin(confirmation), "repeat the preview");
-    cluster.sendAdmin(preview);
-    cluster.assertRefusal(
-        cluster.sendAdmin(confirmation, new AdminCondition(0, base.revision(), 0)),
-        "is based on revision");
-    assertThat(cluster.sendAdmin(confirmation)).isInstanceOf(AdminResponse.Result.class);
   }
 
   @Test
@@ -447,8 +474,7 @@ class RecoveryTest {
 
     var confirmation = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false);
     cluster.assertRefusal(cluster.sendAdmin(confirmation), "has run since the last preview");
-    cluster.sendAdmin(preview);
-    assertThat(cluster.sendAdmin(confirmation)).isInstanceOf(AdminResponse.Result.class);
+    cluster.acceptDataLoss(400);
   }
 
   @Test
@@ -466,8 +492,7 @@ class RecoveryTest {
   void refusesRevisionOfLossPreviewThatRollbackHasErased() {
     loseAllButShortMiddle();
     byte[] snapshot = cluster.core.createSnapshot();
-    cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true));
-    var base = (AdminResponse.Revision) cluster.sendAdmin(new AdminRequest.GetRevision());
+    AdminRequest confirmation = cluster.previewDataLoss(0);
 
     cluster.restartControllers(snapshot);
     cluster.runFor(5000);
@@ -475,7 +500,7 @@ class RecoveryTest {
     cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true));
 
     cluster.assertRefusal(
-        cluster.sendAdmin(ACCEPT_LOSS, new AdminCondition(0, base.revision(), 0)),
+        cluster.sendAdmin(confirmation),
         "is based on revision");
   }
 
@@ -488,9 +513,7 @@ class RecoveryTest {
     cluster.restartControllers(snapshot);
     cluster.runFor(5000);
 
-    assertThat(cluster.sendAdmin(ACCEPT_LOSS))
-        .as("confirmation of an erased preview")
-        .isInstanceOf(AdminResponse.Failure.class);
+    cluster.assertRefusal(cluster.sendAdmin(ACCEPT_LOSS), "have no preview of this loss");
   }
 
   @Test
@@ -523,9 +546,15 @@ class RecoveryTest {
 
     assertThat(cluster.getLog().resolution()).doesNotContain("delete-replica");
     cluster.assertRefusal(cluster.sendAdmin(deletion), "only copy of offsets 0 to 0");
+    assertThat(cluster.getStatus().warnings())
+        .noneMatch(warning -> warning.contains("delete-replica"))
+        .anyMatch(warning -> warning.contains("still needs: events/0 on " + tail.id));
 
     cluster.logBytes--;
     cluster.runFor(1000);
+    assertThat(cluster.getStatus().warnings())
+        .anyMatch(warning -> warning.contains("delete-replica"))
+        .noneMatch(warning -> warning.contains("still needs"));
     assertThat(cluster.sendAdmin(deletion)).isInstanceOf(AdminResponse.Result.class);
   }
 

@@ -114,6 +114,14 @@ final class DataLossAcceptance {
           "log %s would now resume at epoch %d, offset %d, before the position of the last preview; repeat the preview"
               .formatted(view.log().formatName(), position.epoch(), position.offset()));
     }
+    // The last preview may be another operator's. A base revision does not identify one either:
+    // earlier command lines read it just before they confirm.
+    if (!request.preview() && request.previewRevision() == 0) {
+      throw AdminException.rejectState(
+          "a confirmation of the lost end of log %s requires preview_revision; repeat the preview with the command line of this release, and pass its --revision"
+              .formatted(view.log().formatName()));
+    }
+
     NodeIdentity identity =
         survivor == null ? findEmptyNode(view, placement) : survivor.getIdentity();
     LostRanges lost =

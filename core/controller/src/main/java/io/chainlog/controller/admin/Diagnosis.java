@@ -224,7 +224,7 @@ record Diagnosis(State state, String reason, String resolution) {
 
   /** A log resumes from no diverged replica, but it can resume on the node once that is empty. */
   private static String formatDeletionAdvice(ChainView view, RecoveryPlanner recovery) {
-    List<String> divergedIds = selectIds(view.replicas().values(), ReplicaView::isDiverged);
+    List<String> divergedIds = LogOperations.listDeletableNodeIds(view);
     return divergedIds.isEmpty() || recovery.findLongestReplica() != null
         ? ""
         : "if no other node is up, save the entries of %1$s with chainlog node dump and run: chainlog log delete-replica %2$s --node %1$s; then run: "
@@ -264,11 +264,7 @@ record Diagnosis(State state, String reason, String resolution) {
     if (!view.getChain().learners().isEmpty()) {
       return "";
     }
-    List<String> divergedIds =
-        selectIds(
-            view.replicas().values(),
-            holder ->
-                holder.isDiverged() && LogOperations.findNeededRanges(view, holder).isEmpty());
+    List<String> divergedIds = LogOperations.listDeletableNodeIds(view);
     return divergedIds.isEmpty()
         ? ADD_NODE
         : "%s, or run: chainlog log delete-replica %s --node %s"

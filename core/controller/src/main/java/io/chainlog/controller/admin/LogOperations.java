@@ -12,6 +12,7 @@ import io.chainlog.controller.planning.ReplicaView;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.DataLoss;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Admin requests about one log. */
 final class LogOperations {
@@ -41,18 +42,11 @@ final class LogOperations {
       throw AdminException.rejectState(
           "node '%s' reports no diverged replica of log %s".formatted(request.node(), name));
     }
-    // An emptied member of an epoch would still count as a witness of that epoch.
-    if (view.log().dependsOnStorage(replica.getIdentity())) {
-      throw AdminException.rejectState(
-          "log %s has had no active epoch without node %s; add a node that can replace it"
-              .formatted(name, request.node()));
+    String refusal = findDeletionRefusal(view, replica);
+    if (refusal != null) {
+      throw AdminException.rejectState(refusal);
     }
-    List<OffsetRange> neededRanges = findNeededRanges(view, replica);
-    if (!neededRanges.isEmpty()) {
-      throw AdminException.rejectState(
-          "node %s may have the only copy of offsets %s of log %s; wait until a running member has them, or accept their loss first"
-              .formatted(request.node(), OffsetRanges.formatRanges(neededRanges), name));
-    }
+
     var order =
         new DeletionOrder(
             replica.getIdentity(),
@@ -65,11 +59,35 @@ final class LogOperations {
             .formatted(request.node(), name, replica.getStoredBytes()));
   }
 
+  /** Returns the nodes whose diverged replica {@link #deleteReplica} would delete. */
+  static List<String> listDeletableNodeIds(ChainView view) {
+    return view.replicas().values().stream()
+        .filter(replica -> replica.isDiverged() && findDeletionRefusal(view, replica) == null)
+        .map(ReplicaView::getId)
+        .toList();
+  }
+
+  /** Returns why the log still needs {@code diverged}, or null. */
+  private static @Nullable String findDeletionRefusal(ChainView view, ReplicaView diverged) {
+    String name = view.log().formatName();
+    // An emptied member of an epoch would still count as a witness of that epoch.
+    if (view.log().dependsOnStorage(diverged.getIdentity())) {
+      return "log %s has had no active epoch without node %s; add a node that can replace it"
+          .formatted(name, diverged.getId());
+    }
+
+    List<OffsetRange> neededRanges = findNeededRanges(view, diverged);
+    return neededRanges.isEmpty()
+        ? null
+        : "node %s may have the only copy of offsets %s of log %s; wait until a running member has them, or accept their loss first"
+            .formatted(diverged.getId(), OffsetRanges.formatRanges(neededRanges), name);
+  }
+
   /**
    * Returns the committed offsets that {@code diverged} holds and every other running replica
    * lacks. A member can copy them from it, as far as their histories agree.
    */
-  static List<OffsetRange> findNeededRanges(ChainView view, ReplicaView diverged) {
+  private static List<OffsetRange> findNeededRanges(ChainView view, ReplicaView diverged) {
     ReplicaReport own = diverged.report();
     if (own == null || hasLostAllReplicas(view)) {
       return List.of();

@@ -100,6 +100,10 @@ public final class StatusBuilder {
                         loads.countHeads(node.getId())))
             .toList();
     warnings.addAll(StatusWarnings.listWarnings(controllers, nodeStatuses, logs));
+    if (halt == null) {
+      warnings.addAll(StatusWarnings.listDivergenceWarnings(views));
+    }
+
     return new ClusterStatus(
         settings.clusterId(),
         tableVersion,

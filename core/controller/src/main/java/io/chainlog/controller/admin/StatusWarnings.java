@@ -3,6 +3,8 @@ package io.chainlog.controller.admin;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
+import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.planning.ReplicaView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,16 +50,33 @@ public final class StatusWarnings {
         "chains with two members on one rack or host",
         listColocatedLogs(nodes, logs).stream().map(log -> log.topic() + "/" + log.log()).toList(),
         "they move once a node on another rack and host is up and has space");
+    return warnings;
+  }
+
+  static List<String> listDivergenceWarnings(List<ChainView> views) {
+    var deletableNames = new ArrayList<String>();
+    var neededNames = new ArrayList<String>();
+    for (ChainView view : views) {
+      List<String> deletableIds = LogOperations.listDeletableNodeIds(view);
+      for (ReplicaView replica : view.replicas().values()) {
+        if (replica.isDiverged()) {
+          (deletableIds.contains(replica.getId()) ? deletableNames : neededNames)
+              .add("%s on %s".formatted(view.log().formatName(), replica.getId()));
+        }
+      }
+    }
+
+    var warnings = new ArrayList<String>();
     addWarning(
         warnings,
         "diverged replicas, which hold entries that their log has given up",
-        logs.stream()
-            .flatMap(
-                log ->
-                    listDivergedNodeIds(log).stream()
-                        .map(nodeId -> "%s/%d on %s".formatted(log.topic(), log.log(), nodeId)))
-            .toList(),
+        deletableNames,
         "save the entries with chainlog node dump, then run chainlog log delete-replica");
+    addWarning(
+        warnings,
+        "diverged replicas that their log still needs",
+        neededNames,
+        "keep their nodes running until other nodes have replaced them and copied their entries");
     return warnings;
   }
 

@@ -35,6 +35,7 @@ public final class AdminJson {
     // Release 1.0.0 did not have these keys.
     if (request.has("min_resume_offset")) {
       request.putIfAbsent("max_lost_entries", request.numberNode(0));
+      request.putIfAbsent("preview_revision", request.numberNode(0));
     }
     if (request.path("type").asString("").equals("AdoptNodeState")) {
       request.putIfAbsent("trusted_nodes", request.arrayNode());

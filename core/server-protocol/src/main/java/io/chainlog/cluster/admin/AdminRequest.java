@@ -124,10 +124,20 @@ public sealed interface AdminRequest {
    *
    * @param minResumeOffset from the preview; the request fails if the log would resume below it
    * @param maxLostEntries from the preview; the most entries that are given up inside the log
+   * @param previewRevision the revision that the sender read before its preview, or 0. A lost end
+   *     requires it, because {@code minResumeOffset} does not limit the entries after that offset.
    */
   record AcceptDataLoss(
-      String topic, int log, long minResumeOffset, long maxLostEntries, boolean preview)
-      implements AdminRequest {}
+      String topic, int log, long minResumeOffset, long maxLostEntries, boolean preview, long previewRevision)
+      implements AdminRequest {
+    @JsonCreator
+    public AcceptDataLoss {}
+
+    public AcceptDataLoss(
+        String topic, int log, long minResumeOffset, long maxLostEntries, boolean preview) {
+      this(topic, log, minResumeOffset, maxLostEntries, preview, 0);
+    }
+  }
 
   /** Deletes a diverged replica, so that its node can hold the log again. */
   record DeleteReplica(String topic, int log, String node, boolean preview)

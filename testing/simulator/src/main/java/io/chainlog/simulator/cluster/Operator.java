@@ -298,12 +298,22 @@ public final class Operator {
   /** Sends the preview that the controllers require, and then the confirmation. */
   public void acceptLostEnd(int logIndex, long minResumeOffset, long maxLostEntries) {
     sendRequest(
-        new AdminRequest.AcceptDataLoss(TOPIC, logIndex, 0, 0, true),
+        new AdminRequest.GetRevision(),
+        response -> {
+          if (response instanceof AdminResponse.Revision base) {
+            confirmAfterPreview(
+                new AdminRequest.AcceptDataLoss(
+                    TOPIC, logIndex, minResumeOffset, maxLostEntries, false, base.revision()));
+          }
+        });
+  }
+
+  private void confirmAfterPreview(AdminRequest.AcceptDataLoss confirmation) {
+    sendRequest(
+        new AdminRequest.AcceptDataLoss(TOPIC, confirmation.log(), 0, 0, true),
         preview -> {
           if (preview instanceof AdminResponse.Result) {
-            sendRequest(
-                new AdminRequest.AcceptDataLoss(
-                    TOPIC, logIndex, minResumeOffset, maxLostEntries, false));
+            sendRequest(confirmation);
           }
         });
   }

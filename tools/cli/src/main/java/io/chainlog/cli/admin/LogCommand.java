@@ -2,6 +2,7 @@ package io.chainlog.cli.admin;
 
 import static io.chainlog.launcher.ClientFutures.awaitResult;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.chainlog.cli.support.ChangeOptions;
 import io.chainlog.cli.support.CommandException;
@@ -169,7 +170,7 @@ public final class LogCommand {
           "--yes requires --resume-offset with the offset at which the preview resumes the log, or --lost-entries with the number of entries that it gives up");
     }
     // The offset does not limit the number of entries after it, so it cannot identify a preview.
-    if (resumeOffset != null && !change.hasRevision() && !change.isPreview()) {
+    if (resumeOffset != null && change.getRevision() == null && !change.isPreview()) {
       throw new CommandException(
           "--yes with --resume-offset requires the --revision that the preview printed");
     }
@@ -183,7 +184,8 @@ public final class LogCommand {
             log.index(),
             resumeOffset == null ? defaultResumeOffset : resumeOffset,
             lostEntryCount == null ? 0 : lostEntryCount,
-            change.isPreview()),
+            change.isPreview(),
+            requireNonNullElse(change.getRevision(), 0L)),
         output);
   }
 

@@ -20,8 +20,8 @@ public final class ChangeOptions {
     return !confirmed;
   }
 
-  public boolean hasRevision() {
-    return revision != null;
+  public @Nullable Long getRevision() {
+    return revision;
   }
 
   public static void printEffects(AdminResponse.Result result, OutputOptions output) {
