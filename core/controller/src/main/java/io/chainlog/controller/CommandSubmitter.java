@@ -189,6 +189,10 @@ final class CommandSubmitter {
     }
   }
 
+  long getLeadershipId() {
+    return leadershipId;
+  }
+
   boolean hasPendingDecision() {
     return !pendingDecisions.isEmpty();
   }

@@ -85,7 +85,7 @@ final class Reconciler {
     this.usesStandbys = usesStandbys;
     this.state = state;
     registry = new NodeRegistry(state, published, nowMs, changedLogs::add);
-    observer = new ClusterObserver(state, registry, nowMs);
+    observer = new ClusterObserver(state, registry, published, nowMs);
     nextTrimTimeMs = nowMs;
     nextBalanceTimeMs = nowMs;
   }

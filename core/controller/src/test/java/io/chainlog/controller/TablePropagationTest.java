@@ -52,6 +52,34 @@ class TablePropagationTest {
   }
 
   @Test
+  void givesNewNodeNoReplicaUntilItHasSyncedCatalog() {
+    cluster.getMember(2).killProcess();
+    ModelNode added = cluster.addNode();
+    added.failsCatalogWrites = true;
+    cluster.runFor(10_000);
+
+    assertThat(added.replicas).isEmpty();
+    assertThat(cluster.getStatus().warnings())
+        .anyMatch(warning -> warning.contains("because it has not stored the catalog"));
+    added.failsCatalogWrites = false;
+    cluster.waitUntilWhole(10_000);
+  }
+
+  @Test
+  void readmitsLostHolderThatCannotWriteCatalog() {
+    ModelNode tail = cluster.getMember(2);
+    tail.killProcess();
+    cluster.runFor(5000);
+    assertThat(cluster.sendAdmin(new AdminRequest.DeclareNodeLost(tail.id, false)))
+        .isInstanceOf(AdminResponse.Result.class);
+
+    tail.failsCatalogWrites = true;
+    tail.startProcess();
+
+    cluster.waitUntilWhole(10_000);
+  }
+
+  @Test
   void countsNoEmptyDiskAsConfirmationOfOldTable() {
     byte[] backup = cluster.core.createSnapshot();
     cluster.nodes.forEach(ModelNode::killProcess);

@@ -31,6 +31,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ControllerReplacementTest {
@@ -113,11 +115,14 @@ class ControllerReplacementTest {
         .containsExactlyInAnyOrderElementsOf(peers.stream().map(ControllerPeer::id).toList());
   }
 
-  @Test
-  void succeedsOnlyAfterNewControllerHasCopiedItsAddition() throws Exception {
+  /** A replaced leader steps down, so its successor gets the repeated request. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void succeedsOnlyAfterNewControllerHasCopiedItsAddition(boolean replacesLeader) throws Exception {
     ControllerStatus leader =
         listControllers().stream().filter(ControllerStatus::leader).findAny().orElseThrow();
-    String oldId = leader.id().equals("c0") ? "c1" : "c0";
+    String followerId = leader.id().equals("c0") ? "c1" : "c0";
+    String oldId = replacesLeader ? leader.id() : followerId;
     ControllerPeer added = FreePorts.createPeer("new");
     peers.replaceAll(peer -> peer.id().equals(oldId) ? added : peer);
     RaftReplica leaderReplica = servers.get(leader.id()).getReplica();
@@ -135,8 +140,11 @@ class ControllerReplacementTest {
 
     var response =
         CompletableFuture.supplyAsync(
-            () -> askLeader(createReplacement(oldId, added)), Thread::startVirtualThread);
+            () -> await().atMost(Duration.ofSeconds(60)).until(() -> askLeader(createReplacement(oldId, added)), answer -> !replacesLeader || answer instanceof AdminResponse.Result), Thread::startVirtualThread);
     await().atMost(Duration.ofSeconds(30)).until(() -> leaderReplica.getMembers().contains(added));
+    if (replacesLeader) {
+      await().atMost(Duration.ofSeconds(30)).until(() -> listControllers().stream().anyMatch(controller -> controller.leader() && !controller.id().equals(oldId)));
+    }
 
     assertThatThrownBy(() -> response.get(2, TimeUnit.SECONDS))
         .isInstanceOf(TimeoutException.class);

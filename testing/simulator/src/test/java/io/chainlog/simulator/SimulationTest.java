@@ -18,12 +18,6 @@ class SimulationTest {
   private static final int SEED_COUNT = 4_000;
 
   @Test
-  @ExpectedFailure(bug = "witness-without-catalog", message = "a restart needs no adoption")
-  void resumesWithoutAdoptionIfANewNodeHasNoCatalog() {
-    assertThat(SeedSummary.runSeeds(15_078_849, 1, 1, 1, _ -> {}).getFailures()).isEmpty();
-  }
-
-  @Test
   void keepsEveryPromiseAndReachesTheRareStatesInFixedSeeds() {
     int threadCount = Math.min(6, Runtime.getRuntime().availableProcessors());
 

@@ -169,6 +169,19 @@ final class ControllerRepairIT {
     }
   }
 
+  @Test
+  void previewsUnknownAmountIfNewLeaderHasNoReportOfLogSize() {
+    List<LocalProcess> members = fetchWholeChain(cluster);
+    LocalProcess leader = fetchLeader(cluster);
+    members.forEach(LocalProcess::beginKill);
+    members.forEach(LocalProcess::waitForExit);
+    leader.killProcess();
+    members.forEach(this::waitUntilDown);
+
+    assertThat(cli.runCommand("topic set-retention default --retention-size 1MB").getLines())
+        .anyMatch(line -> line.contains("is unknown: log default/0 has no serving member"));
+  }
+
   private ChainlogClient connectClient() {
     return ChainlogClient.connect(
         cluster.createClientOptions().setRequestTimeout(TIMEOUT).build(), "truck");

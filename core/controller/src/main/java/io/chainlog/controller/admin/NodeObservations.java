@@ -270,7 +270,7 @@ final class NodeObservations {
 
   private static NodeView createView(
       NodeRecord node, @Nullable Poll poll, long timeSinceLastPollMs) {
-    return new NodeView(node, poll, false, timeSinceLastPollMs, 0, NodeHealth.HEALTHY);
+    return new NodeView(node, poll, false, timeSinceLastPollMs, 0, NodeHealth.HEALTHY, false);
   }
 
   List<NodeView> findMissingNodes(long nowMs) {

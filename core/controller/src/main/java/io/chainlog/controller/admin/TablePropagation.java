@@ -20,6 +20,8 @@ import java.util.List;
  *   <li>A node joins, and a raised retention limit is confirmed, once half of the nodes have synced
  *       that catalog. Restored controllers resume by themselves only with most of their nodes, and
  *       so with one that has it.
+ *   <li>An empty node also needs a catalog of its own to join. Without one, it would count as a
+ *       witness that has lost its catalog.
  * </ul>
  */
 public final class TablePropagation {
@@ -49,7 +51,8 @@ public final class TablePropagation {
     List<NodeRecord> joiningNodes = state.getNodes().stream().filter(NodeRecord::joining).toList();
     long syncedVersion = joiningNodes.isEmpty() ? 0 : findSyncedVersion();
     for (NodeRecord node : joiningNodes) {
-      if (state.getNodeVersion(node.getIdentity().nodeId()) <= syncedVersion) {
+      if (state.getNodeVersion(node.getIdentity().nodeId()) <= syncedVersion
+          && hasStoredCatalog(observer.viewNode(node, nowMs))) {
         changes.add(new Change.PutNode(node.withJoining(false)));
       }
     }
@@ -97,8 +100,20 @@ public final class TablePropagation {
         .map(
             node ->
                 "node %s gets no replica, because %s"
-                    .formatted(node.getId(), formatSyncWait(state.getNodeVersion(node.getId()))))
+                    .formatted(node.getId(), formatJoinWait(node)))
         .toList();
+  }
+
+  private String formatJoinWait(NodeView node) {
+    long version = state.getNodeVersion(node.getId());
+    return version <= findSyncedVersion() && !hasStoredCatalog(node)
+        ? "it has not stored the catalog; check its disk"
+        : formatSyncWait(version);
+  }
+
+  /** A node with replicas has joined before, and a log may need it although its disk is full. */
+  private static boolean hasStoredCatalog(NodeView node) {
+    return getSyncedVersion(node) > 0 || (node.poll() != null && !node.poll().replicas().isEmpty());
   }
 
   private boolean hasJoiningNode() {

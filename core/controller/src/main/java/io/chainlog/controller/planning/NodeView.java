@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeSinceLastPollMs the time without a poll during which the leader itself was running,
  *     minus the extra delay that an idle node announced
  * @param uptimeMs for how long it has polled this leader without an interruption
+ * @param timePending whether the leader has no cluster time for a restarted node
  */
 public record NodeView(
     NodeRecord node,
@@ -22,7 +23,8 @@ public record NodeView(
     boolean disconnected,
     long timeSinceLastPollMs,
     long uptimeMs,
-    NodeHealth health) {
+    NodeHealth health,
+    boolean timePending) {
 
   public NodeIdentity getIdentity() {
     return node.getIdentity();
@@ -125,7 +127,8 @@ public record NodeView(
   }
 
   public boolean acceptsHeadRole() {
-    return acceptsPlannedRole() && !health.unfitAsHead();
+    // A head without the cluster time admits no appends, and a steady clock implies that time.
+    return acceptsPlannedRole() && !health.unfitAsHead() && (!timePending || (poll != null && poll.clockSteady()));
   }
 
   public boolean hasMajorityContact() {

@@ -25,6 +25,7 @@ public final class ClusterObserver {
 
   private final ClusterState state;
   private final NodeRegistry registry;
+  private final PublishedState published;
 
   /** By log id. */
   private final Map<Integer, LogTimers> logTimers = new HashMap<>();
@@ -34,8 +35,9 @@ public final class ClusterObserver {
 
   private boolean correlatedPollTimeout;
 
-  public ClusterObserver(ClusterState state, NodeRegistry registry, long nowMs) {
+  public ClusterObserver(ClusterState state, NodeRegistry registry, PublishedState published, long nowMs) {
     this.state = state;
+    this.published = published;
     this.registry = registry;
     loads = new NodeLoads(state.getLogs());
 
@@ -120,7 +122,8 @@ public final class ClusterObserver {
         session != null && session.isDisconnected(),
         registry.measureTimeSinceLastPollMs(session, nowMs),
         session == null ? 0 : nowMs - session.getLiveSinceMs(),
-        healthIndex.getHealth(nodeId));
+        healthIndex.getHealth(nodeId),
+ published.isTimePending());
   }
 
   /** Returns the nodes that were not removed, in order of id. */

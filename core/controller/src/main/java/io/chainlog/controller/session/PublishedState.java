@@ -49,6 +49,10 @@ public final class PublishedState {
     clock = estimate;
   }
 
+  boolean isTimePending() {
+    return clock.getTime(0).equals(ClusterTime.PENDING);
+  }
+
   ClusterTime readTime() {
     return clock.getTime(Math.floorDiv(monotonicClock.getAsLong(), 1_000_000));
   }

@@ -43,7 +43,7 @@ final class RaftFiles {
       RaftGroupId.valueOf(UUID.fromString("63686169-6e6c-6f67-0000-000000000001"));
 
   private static final Pattern SEGMENT_NAME =
-      Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-\\d+)");
+      Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
 
   /** What the files hold. {@code snapshotIndex} is -1 without a snapshot. */
   record State(long term, long snapshotIndex, EntryId lastEntry) {
@@ -286,6 +286,12 @@ final class RaftFiles {
         byte[] content = segmentContents.get(file);
         if (content == null) {
           content = SegmentDamage.readSegment(file);
+          if (!open) {
+            // Ratis truncates and renames a segment without a sync, so only the name may persist.
+            content =
+                SegmentDamage.limitEntries(
+                    content, Long.parseLong(name.group(3)) - Long.parseLong(name.group(2)) + 1);
+          }
           segmentContents.put(file, content);
         }
         if (!open || content.length > 0) {

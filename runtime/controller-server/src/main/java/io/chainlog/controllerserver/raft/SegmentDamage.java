@@ -36,6 +36,19 @@ record SegmentDamage(Path segment, int intactLength) {
     return RepeatedReads.readLongestPrefix(segment, SegmentDamage::findIntactLength);
   }
 
+  /** Returns the header and the first {@code entryCount} entries, or all bytes if one is bad. */
+  static byte[] limitEntries(byte[] content, long entryCount) {
+    int position = HEADER.length;
+    for (long index = 0; index < entryCount; index++) {
+      if (!isIntactEntry(content, position)) {
+        return content;
+      }
+      position = findChecksumPosition(content, position) + Integer.BYTES;
+    }
+
+    return Arrays.copyOf(content, position);
+  }
+
   static List<EntryId> parseIntactEntries(byte[] content) throws IOException {
     int length = findIntactLength(content);
     var entries = new ArrayList<EntryId>();

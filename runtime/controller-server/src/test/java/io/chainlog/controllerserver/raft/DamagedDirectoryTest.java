@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -493,6 +494,27 @@ class DamagedDirectoryTest {
       }
 
       group.startAll();
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
+  void ignoresEntriesAfterLastIndexInNameOfClosedSegment() throws IOException {
+    try (var group = new TestGroup(root, 1)) {
+      for (int term = 1; term <= 2; term++) {
+        group.startAll();
+        group.commitCommands(3);
+        group.stopAll();
+      }
+      byte[] openSegment = Files.readAllBytes(findFile(root, "log_inprogress_\\d+"));
+      Files.write(
+          findFile(root, "log_0-\\d+"),
+          Arrays.copyOfRange(openSegment, "RaftLog1".length(), openSegment.length),
+          StandardOpenOption.APPEND);
+
+      group.startAll();
+
+      group.commitCommands(3);
       group.assertNothingLost();
     }
   }

@@ -1,5 +1,7 @@
 package io.chainlog.controllerserver.raft;
 
+import java.nio.file.StandardCopyOption;
+import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -362,6 +364,42 @@ class RpcFilterTest {
         result.get();
       }
     }
+  }
+
+  /** The test writes term 2 as a candidate does: under the writer's lock, but not that of Ratis. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void writesLaterTermOnlyAfterWriteInProgress(boolean isVote) throws Exception {
+    filter.handleAppend(server::appendEntriesAsync, createHeartbeat(1)).get();
+    Path termFile = getLogDirectory().resolve("raft-meta");
+    var request =
+        new FutureTask<>(
+            () ->
+                isVote
+                    ? filter.handleVoteRequest(createVoteRequest(PEER_ID, LOCAL_ID, 3)).getTerm()
+                    : filter
+                        .handleAppend(server::appendEntriesAsync, createHeartbeat(3))
+                        .get()
+                        .getTerm());
+
+    synchronized (voter.getDivision().getRaftStorage().getMetadataFile()) {
+      Path temporaryFile =
+          Files.writeString(termFile.resolveSibling("raft-meta.tmp"), "term=2\nvotedFor=c0\n");
+      long ownerId = Thread.currentThread().threadId();
+      Thread.ofPlatform().start(request);
+      TestGroup.waitUntil(
+          () ->
+              request.isDone()
+                  || Stream.of(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
+                      .anyMatch(thread -> thread.getLockOwnerId() == ownerId));
+
+      assertThat(request).isNotDone();
+      assertThat(temporaryFile).content().contains("term=2");
+      Files.move(temporaryFile, termFile, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    request.get();
+    assertThat(termFile).content().contains("term=3");
   }
 
   /** The candidate has read the term and the vote before the request changed them. */

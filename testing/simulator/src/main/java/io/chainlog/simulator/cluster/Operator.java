@@ -124,7 +124,6 @@ public final class Operator {
   public boolean isHaltPending() {
     ConsensusModel consensus = cluster.getConsensus();
     return !consensus.hasCurrentMajority(consensus.getLeader())
-        || consensus.isDelayedHaltPending()
         || observedElectionCount != consensus.getRestartElectionCount();
   }
 

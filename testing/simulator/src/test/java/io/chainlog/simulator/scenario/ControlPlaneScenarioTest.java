@@ -1,5 +1,11 @@
 package io.chainlog.simulator.scenario;
 
+import io.chainlog.client.LogName;
+import io.chainlog.client.ClientOptions;
+import io.chainlog.simulator.workload.ClientMachine;
+import io.chainlog.client.AppendResult;
+import io.chainlog.cluster.PollReply;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.CatalogRecord;
@@ -176,6 +182,49 @@ class ControlPlaneScenarioTest extends Scenario {
       var refusal = (Response.Refused) waitForResponse(responses);
       assertThat(refusal.code()).isEqualTo(ErrorCode.UNKNOWN_TOPIC);
     }
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void refusesAppendToDeletedTopicPromptlyWhileItsHeadIsDown() {
+    startChain(3);
+    var results = new ArrayList<AppendResult>();
+    var library =
+        new ClientMachine(cluster, "device-machine", ClientOptions.UNLIMITED_TIMEOUT)
+            .createClient(CLIENT_ID);
+    var logName = new LogName(Operator.TOPIC, 0);
+    // The reused id gives the client its route, and adds no entry.
+    library.append(logName, 0, new byte[] {9}, results::add);
+    waitUntil("the client has the route", () -> results.size() == 1);
+    runFor(500);
+    dropMessagesTo(nodeA, PollReply.class);
+    operator.setCreatesTopic(false);
+    operator.sendRequest(new AdminRequest.DeleteTopic(Operator.TOPIC, false));
+    runFor(500);
+    nodeA.crashProcess();
+
+    library.append(logName, createRequestId(), new byte[] {9}, results::add);
+    runFor(2000);
+
+    assertThat(results)
+        .extracting(AppendResult::errorCode)
+        .containsExactly(ErrorCode.REQUEST_ID_REUSED, ErrorCode.UNKNOWN_TOPIC);
+  }
+
+  /** The operator fails the test if status asks for an adoption. */
+  @RepeatedTest(SEED_COUNT)
+  void resumesWithoutAdoptionIfNewNodeHasStoredNoCatalog() {
+    startChain(3);
+    SimulatedNode nodeD = cluster.addNode();
+    nodeD.fillDisk(0);
+    runFor(2000);
+    assertThat(nodeD.getProcess().getCore().getTable().getVersion()).isPositive();
+    assertThat(nodeD.getDirectory().listFiles()).doesNotContain(CatalogRecord.FILE_NAME);
+
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getConsensus().getControllers().forEach(controller -> controller.crashProcess(true));
+    nodeC.destroyMachine();
+
+    assertRecovery();
   }
 
   @RepeatedTest(SEED_COUNT)

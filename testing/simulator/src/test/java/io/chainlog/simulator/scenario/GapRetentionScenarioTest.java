@@ -32,6 +32,7 @@ class GapRetentionScenarioTest extends Scenario {
     }
     nodeC.startProcess();
     runFor(3_000);
+    long lastEntryTimestampMs = getReplica(nodeD).getLastTimestampMs();
 
     operator.setRepairsLogs(true);
     operator.setRevertsMaintenance(true);
@@ -41,6 +42,8 @@ class GapRetentionScenarioTest extends Scenario {
     runFor(5_000);
 
     assertThat(getChain().trimOffset()).isZero();
+    // A replica of an earlier release has no timestamp for the entries that it skipped.
+    assertThat(getReplica(nodeD).getLastTimestampMs()).as("timestamp of the gap").isGreaterThan(lastEntryTimestampMs);
     assertRecovery();
   }
 }

@@ -36,8 +36,12 @@ final class CheckpointEffects {
       return estimateRetention(connection, topic, retentionBytes, retentionMs);
     } catch (ChainlogException e) {
       // A credential for one topic cannot read the status, and a log may be unavailable.
-      return List.of("The amount that is deleted at once is unknown: " + e.getMessage());
+      return describeUnknownAmount(String.valueOf(e.getMessage()));
     }
+  }
+
+  private static List<String> describeUnknownAmount(String reason) {
+    return List.of("The amount that is deleted at once is unknown: " + reason);
   }
 
   private static List<String> estimateRetention(
@@ -48,6 +52,13 @@ final class CheckpointEffects {
     long deletedCount = 0;
     long deletedBytes = 0;
     for (LogStatus log : connection.fetchStatus().logs()) {
+      // Without such a member, the status may have the size of a partial replica, or 0.
+      if (log.topic().equals(topic)
+          && retentionBytes > 0
+          && log.members().stream().noneMatch(member -> member.state() == LogStatus.ReplicaState.SERVING)) {
+        return describeUnknownAmount("log %s/%d has no serving member".formatted(topic, log.log()));
+      }
+
       if (log.topic().equals(topic) && log.commitOffset() > log.startOffset()) {
         var name = new LogName(topic, log.log());
         long storedCount = log.commitOffset() - log.startOffset();
