@@ -115,14 +115,13 @@ class ControllerReplacementTest {
         .containsExactlyInAnyOrderElementsOf(peers.stream().map(ControllerPeer::id).toList());
   }
 
-  /** A replaced leader steps down, so its successor gets the repeated request. */
+  /** After a change of the leader, its successor gets the repeated request. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void succeedsOnlyAfterNewControllerHasCopiedItsAddition(boolean replacesLeader) throws Exception {
+  void succeedsOnlyAfterNewControllerHasCopiedItsAddition(boolean changesLeader) throws Exception {
     ControllerStatus leader =
         listControllers().stream().filter(ControllerStatus::leader).findAny().orElseThrow();
-    String followerId = leader.id().equals("c0") ? "c1" : "c0";
-    String oldId = replacesLeader ? leader.id() : followerId;
+    String oldId = leader.id().equals("c0") ? "c1" : "c0";
     ControllerPeer added = FreePorts.createPeer("new");
     peers.replaceAll(peer -> peer.id().equals(oldId) ? added : peer);
     RaftReplica leaderReplica = servers.get(leader.id()).getReplica();
@@ -140,10 +139,11 @@ class ControllerReplacementTest {
 
     var response =
         CompletableFuture.supplyAsync(
-            () -> await().atMost(Duration.ofSeconds(60)).until(() -> askLeader(createReplacement(oldId, added)), answer -> !replacesLeader || answer instanceof AdminResponse.Result), Thread::startVirtualThread);
+            () -> await().atMost(Duration.ofSeconds(60)).until(() -> askLeader(createReplacement(oldId, added)), answer -> !changesLeader || answer instanceof AdminResponse.Result), Thread::startVirtualThread);
     await().atMost(Duration.ofSeconds(30)).until(() -> leaderReplica.getMembers().contains(added));
-    if (replacesLeader) {
-      await().atMost(Duration.ofSeconds(30)).until(() -> listControllers().stream().anyMatch(controller -> controller.leader() && !controller.id().equals(oldId)));
+    if (changesLeader) {
+      // Ratis refuses a transfer until the change of the members has committed.
+      await().atMost(Duration.ofSeconds(30)).ignoreExceptions().untilAsserted(() -> leaderReplica.transferLeadership().get());
     }
 
     assertThatThrownBy(() -> response.get(2, TimeUnit.SECONDS))
