@@ -249,12 +249,14 @@ All 47 patches were caught at 13ae4f68. The first 46 were also caught at 37d1281
 Six were caught by seeds alone. Five of them fail within 500 seeds. `accept-misdirected-batch` first failed at seed 3,255, so it got a scenario.
 
 At 2dd862d5, 47 of the 48 patches were caught: 31 within 150 seeds, 15 more by a scenario, and `skip-directory-sync` by no scenario and first at seed 750, so it got one.
-`give-gap-last-held-timestamp` passed its scenario, because a skip now raises the log's last timestamp, so the patch no longer did what its name says. It now removes that step too, and the scenario fails.
+`give-gap-last-held-timestamp` passed its scenario, because a skip now raises the log's last timestamp, so the patch no longer did what its name says. The scenario now checks the timestamp of the gap, and fails.
+`forget-timestamp-of-skip` removes the other step alone, and fails `TrimScenarioTest`.
 
 The scenario tests take about 140 s in one JVM. Eight Surefire forks took as long on eight cores, probably because each compiles the same code.
 
 ## A halt that a delayed command caused
 
 Seed 13031200 at 2dd862d5 failed the availability check. After a power loss, the model delayed a command with `mayFollowRollback` until after that check had cut off a node.
-The command then halted the controllers, which waited for that node, as documented for a restart of most controllers. The check assumes that no such restart is in progress,
-so it now also waits for a delayed command of that kind. Its deadlines are the same.
+The command then halted the controllers, which waited for that node, as documented for a restart of most controllers. The command came from a process that had lost power before it
+reached any log, so the model now drops it. A running leader's command may still be delayed, and the check does not wait for it: the flag has no effect once the
+start of its leadership has applied. `RestoreTest.ignoresRollbackFlagOfCommandThatCommitsAfterItsHalt` failed without that rule.

@@ -12,6 +12,10 @@
   `RecoveryTest.refusesLossWithoutRevisionAfterRollbackHasErasedItsPreview` failed without the first, and `ControllerRepairIT` checks
   the second. The script without `--revision` failed before, and passed afterwards with a second preview in between.
 - **Second cost:** Scripts must preview, and pass the `revision` of the preview's JSON.
-- **Limit:** The command line of an earlier release, and an admin request without `base_revision`, confirm the last recorded preview.
+- **Third fix:** An earlier command line, or a request without `base_revision`, confirmed the last recorded preview, which could be another
+  operator's. Requiring `base_revision` would not do, because c7801336 reads it just before it confirms. A lost end now requires the new key
+  `preview_revision`, which only `--revision` sets. `RecoveryTest.refusesToConfirmLargerPreviewOfOtherOperator` failed without it, and so did
+  the assertion in `ControllerRepairIT` without the second fix. A new script with both earlier command lines failed before and passed after.
+- **Third cost:** Earlier command lines cannot give up a lost end. The refusal names the remedy.
 - **Other commands:** `log trim`, `topic set-retention`, `topic set-chain-length` and `--lost-entries` name their limit, and `topic
   delete` gives up everything. For the others, see [outdated-confirmation](outdated-confirmation.md).

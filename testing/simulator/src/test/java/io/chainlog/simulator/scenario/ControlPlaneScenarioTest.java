@@ -195,7 +195,8 @@ class ControlPlaneScenarioTest extends Scenario {
     // The reused id gives the client its route, and adds no entry.
     library.append(logName, 0, new byte[] {9}, results::add);
     waitUntil("the client has the route", () -> results.size() == 1);
-    runFor(500);
+    // The client opens its connections to the other members after random delays.
+    runFor(30_000);
     dropMessagesTo(nodeA, PollReply.class);
     operator.setCreatesTopic(false);
     operator.sendRequest(new AdminRequest.DeleteTopic(Operator.TOPIC, false));
