@@ -390,7 +390,8 @@ class RecoveryTest {
     assertThat(cluster.sendAdmin(preview).toString()).contains("--resume-offset 400");
     middle.killProcess();
     cluster.runFor(3000);
-    var confirmation = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false, base.revision());
+    var confirmation =
+        new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false, base.revision());
 
     cluster.assertRefusal(cluster.sendAdmin(confirmation), "epoch 1, offset 600, before");
     assertThat(cluster.sendAdmin(preview).toString()).contains("its offsets 200 to 599");
@@ -407,7 +408,8 @@ class RecoveryTest {
     var preview = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true);
     cluster.sendAdmin(preview);
     recoverAndLoseLongerSuffix();
-    var confirmation = new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false, base.revision());
+    var confirmation =
+        new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false, base.revision());
 
     cluster.assertRefusal(cluster.sendAdmin(confirmation), "repeat the preview");
     cluster.sendAdmin(preview);
@@ -430,7 +432,8 @@ class RecoveryTest {
             {"type":"AcceptDataLoss","topic":"events","log":0,"min_resume_offset":400,"preview":false}
             """);
 
-    for (var condition : List.of(AdminCondition.NONE, new AdminCondition(0, current.revision(), 0))) {
+    for (var condition :
+        List.of(AdminCondition.NONE, new AdminCondition(0, current.revision(), 0))) {
       cluster.assertRefusal(
           cluster.sendAdmin(legacyConfirmation, condition), "requires preview_revision");
       cluster.assertRefusal(
@@ -499,9 +502,7 @@ class RecoveryTest {
     // The preview of another operator must not validate the earlier revision.
     cluster.sendAdmin(new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true));
 
-    cluster.assertRefusal(
-        cluster.sendAdmin(confirmation),
-        "is based on revision");
+    cluster.assertRefusal(cluster.sendAdmin(confirmation), "is based on revision");
   }
 
   @Test

@@ -139,11 +139,20 @@ class ControllerReplacementTest {
 
     var response =
         CompletableFuture.supplyAsync(
-            () -> await().atMost(Duration.ofSeconds(60)).until(() -> askLeader(createReplacement(oldId, added)), answer -> !changesLeader || answer instanceof AdminResponse.Result), Thread::startVirtualThread);
+            () ->
+                await()
+                    .atMost(Duration.ofSeconds(60))
+                    .until(
+                        () -> askLeader(createReplacement(oldId, added)),
+                        answer -> !changesLeader || answer instanceof AdminResponse.Result),
+            Thread::startVirtualThread);
     await().atMost(Duration.ofSeconds(30)).until(() -> leaderReplica.getMembers().contains(added));
     if (changesLeader) {
       // Ratis refuses a transfer until the change of the members has committed.
-      await().atMost(Duration.ofSeconds(30)).ignoreExceptions().untilAsserted(() -> leaderReplica.transferLeadership().get());
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .ignoreExceptions()
+          .untilAsserted(() -> leaderReplica.transferLeadership().get());
     }
 
     assertThatThrownBy(() -> response.get(2, TimeUnit.SECONDS))

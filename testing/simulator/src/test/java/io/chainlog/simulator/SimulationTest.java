@@ -3,7 +3,6 @@ package io.chainlog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.simulator.invariant.RareState;
-import io.chainlog.testkit.ExpectedFailure;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;

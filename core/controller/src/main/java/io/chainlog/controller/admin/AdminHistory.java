@@ -58,14 +58,14 @@ public final class AdminHistory {
     long previewRevision =
         call.request() instanceof AdminRequest.AcceptDataLoss loss ? loss.previewRevision() : 0;
     for (long baseRevision : List.of(condition.baseRevision(), previewRevision)) {
-    String conflict = findConflict(history, baseRevision, call.request());
-    if (conflict != null) {
-      return AdminOutcome.createAnswer(
-          AdminException.rejectState(
-                  "the request is based on revision %d, but %s; check the state and repeat it"
-                      .formatted(baseRevision, conflict))
-              .toResponse());
-    }
+      String conflict = findConflict(history, baseRevision, call.request());
+      if (conflict != null) {
+        return AdminOutcome.createAnswer(
+            AdminException.rejectState(
+                    "the request is based on revision %d, but %s; check the state and repeat it"
+                        .formatted(baseRevision, conflict))
+                .toResponse());
+      }
     }
     // Nodes send these, and they would displace the changes by operators.
     if (call.request() instanceof AdminRequest.TrimCheckpoints) {

@@ -99,8 +99,7 @@ public final class TablePropagation {
         .filter(node -> node.isJoining() && node.uptimeMs() >= 2 * Timeouts.UNREACHABLE_MS)
         .map(
             node ->
-                "node %s gets no replica, because %s"
-                    .formatted(node.getId(), formatJoinWait(node)))
+                "node %s gets no replica, because %s".formatted(node.getId(), formatJoinWait(node)))
         .toList();
   }
 

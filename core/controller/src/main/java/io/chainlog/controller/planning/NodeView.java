@@ -128,7 +128,9 @@ public record NodeView(
 
   public boolean acceptsHeadRole() {
     // A head without the cluster time admits no appends, and a steady clock implies that time.
-    return acceptsPlannedRole() && !health.unfitAsHead() && (!timePending || (poll != null && poll.clockSteady()));
+    return acceptsPlannedRole()
+        && !health.unfitAsHead()
+        && (!timePending || (poll != null && poll.clockSteady()));
   }
 
   public boolean hasMajorityContact() {

@@ -35,7 +35,8 @@ public final class ClusterObserver {
 
   private boolean correlatedPollTimeout;
 
-  public ClusterObserver(ClusterState state, NodeRegistry registry, PublishedState published, long nowMs) {
+  public ClusterObserver(
+      ClusterState state, NodeRegistry registry, PublishedState published, long nowMs) {
     this.state = state;
     this.published = published;
     this.registry = registry;
@@ -123,7 +124,7 @@ public final class ClusterObserver {
         registry.measureTimeSinceLastPollMs(session, nowMs),
         session == null ? 0 : nowMs - session.getLiveSinceMs(),
         healthIndex.getHealth(nodeId),
- published.isTimePending());
+        published.isTimePending());
   }
 
   /** Returns the nodes that were not removed, in order of id. */

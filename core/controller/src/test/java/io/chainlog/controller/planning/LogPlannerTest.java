@@ -208,7 +208,8 @@ class LogPlannerTest {
             false,
             Timeouts.OVERDUE_POLL_MS,
             5000,
-            NodeHealth.HEALTHY, false);
+            NodeHealth.HEALTHY,
+            false);
     replicas.put("A", new ReplicaView(overdueNode, head.report(), head.durations(), false, false));
     replicas.put("B", createReplica("B", Condition.CRASHED, Status.ACTIVE, List.of()));
     replicas.put("D", createReplica("D", Condition.DRAINING, Status.LEARNING, suspectNode("A")));
@@ -370,7 +371,8 @@ class LogPlannerTest {
             condition == Condition.CRASHED,
             condition == Condition.SILENT ? 2000 : 10,
             5000,
-            NodeHealth.HEALTHY, false);
+            NodeHealth.HEALTHY,
+            false);
     return new ReplicaView(
         node,
         report,

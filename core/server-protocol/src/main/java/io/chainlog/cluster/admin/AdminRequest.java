@@ -128,7 +128,12 @@ public sealed interface AdminRequest {
    *     requires it, because {@code minResumeOffset} does not limit the entries after that offset.
    */
   record AcceptDataLoss(
-      String topic, int log, long minResumeOffset, long maxLostEntries, boolean preview, long previewRevision)
+      String topic,
+      int log,
+      long minResumeOffset,
+      long maxLostEntries,
+      boolean preview,
+      long previewRevision)
       implements AdminRequest {
     @JsonCreator
     public AcceptDataLoss {}

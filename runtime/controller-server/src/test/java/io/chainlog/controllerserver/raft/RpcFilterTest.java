@@ -1,7 +1,5 @@
 package io.chainlog.controllerserver.raft;
 
-import java.nio.file.StandardCopyOption;
-import java.lang.management.ManagementFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,9 +11,11 @@ import io.chainlog.controllerserver.filter.PeerStatus;
 import io.chainlog.transport.security.CredentialClock;
 import io.chainlog.transport.security.SecurityConfig;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.chainlog.simulator.cluster;
 
-import java.util.Objects;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.simulator.runtime.EventLoop;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,15 +1,13 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.client.LogName;
-import io.chainlog.client.ClientOptions;
-import io.chainlog.simulator.workload.ClientMachine;
-import io.chainlog.client.AppendResult;
-import io.chainlog.cluster.PollReply;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.client.AppendResult;
+import io.chainlog.client.ClientOptions;
+import io.chainlog.client.LogName;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
@@ -17,6 +15,8 @@ import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.RareState;
+import io.chainlog.simulator.workload.ClientMachine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.RepeatedTest;

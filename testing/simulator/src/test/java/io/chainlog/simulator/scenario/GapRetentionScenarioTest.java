@@ -43,7 +43,9 @@ class GapRetentionScenarioTest extends Scenario {
 
     assertThat(getChain().trimOffset()).isZero();
     // A replica of an earlier release has no timestamp for the entries that it skipped.
-    assertThat(getReplica(nodeD).getLastTimestampMs()).as("timestamp of the gap").isGreaterThan(lastEntryTimestampMs);
+    assertThat(getReplica(nodeD).getLastTimestampMs())
+        .as("timestamp of the gap")
+        .isGreaterThan(lastEntryTimestampMs);
     assertRecovery();
   }
 }

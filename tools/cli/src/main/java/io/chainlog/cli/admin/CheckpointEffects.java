@@ -55,7 +55,8 @@ final class CheckpointEffects {
       // Without such a member, the status may have the size of a partial replica, or 0.
       if (log.topic().equals(topic)
           && retentionBytes > 0
-          && log.members().stream().noneMatch(member -> member.state() == LogStatus.ReplicaState.SERVING)) {
+          && log.members().stream()
+              .noneMatch(member -> member.state() == LogStatus.ReplicaState.SERVING)) {
         return describeUnknownAmount("log %s/%d has no serving member".formatted(topic, log.log()));
       }
 
