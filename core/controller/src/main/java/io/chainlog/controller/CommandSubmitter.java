@@ -189,10 +189,6 @@ final class CommandSubmitter {
     }
   }
 
-  long getLeadershipId() {
-    return leadershipId;
-  }
-
   boolean hasPendingDecision() {
     return !pendingDecisions.isEmpty();
   }

@@ -353,7 +353,7 @@ final class Leadership {
 
   private void submitStart(long nowMs) {
     var changes = new ArrayList<>(planSettings(skipEpochsOfColdStart(nowMs)));
-    changes.add(new Change.StartLeadership(submitter.getLeadershipId()));
+    changes.add(new Change.StartLeadership(environment.generateRandomLong()));
     submitter.submitChanges(
         changes,
         List.of(),

@@ -777,20 +777,6 @@ class RestoreTest {
   }
 
   @Test
-  void ignoresRollbackFlagOfCommandThatCommitsAfterItsHalt() {
-    cluster.committedCommands.clear();
-    cluster.restartControllers(cluster.core.createSnapshot());
-    cluster.runFor(100);
-    assertThat(cluster.getStatus().halt()).isNotEmpty();
-    List<byte[]> firstCommands = List.copyOf(cluster.committedCommands);
-    cluster.waitUntilWhole(10_000);
-
-    firstCommands.forEach(cluster::commitCommand);
-
-    assertThat(cluster.getStatus().halt()).isEmpty();
-  }
-
-  @Test
   void issuesNoLogIdAgainThatOnlyLostNodeKnew() {
     List.of(head, middle, tail).forEach(ModelNode::killProcess);
     cluster.runFor(2000);

@@ -126,11 +126,8 @@ public final class ClusterState {
         commitOffsets.merge(commit.logId(), commit.offset(), Math::max);
       }
     }
-    // A leadership that has started has had its halt, so a late command must not cause another.
-    boolean requiresHalt =
-        command.mayFollowRollback() && !lineage.containsLeadership(command.leadershipId());
     List<Change> changes = acceptsCommand(command) ? applyChanges(command) : List.of();
-    if (requiresHalt && !nodes.isEmpty()) {
+    if (command.mayFollowRollback() && !nodes.isEmpty()) {
       settings = settings.withRestore(settings.restore().awaitNodes());
     }
     return changes;

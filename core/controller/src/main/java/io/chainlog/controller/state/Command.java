@@ -14,8 +14,8 @@ import java.util.List;
  * @param commitOffsets each applies only if its log is still in its epoch
  * @param recordsTime whether {@code timeMs} becomes {@link ClusterState#getRecordedTimeMs}
  * @param mayFollowRollback whether the leader cannot rule out that the log has lost committed
- *     commands. It applies even if the changes do not, because later leaders trust a log with any
- *     such command.
+ *     commands. It applies unconditionally, because later leaders trust a log with any such
+ *     command.
  */
 public record Command(
     long leadershipId,
