@@ -1,5 +1,7 @@
 package io.chainlog.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
@@ -34,6 +36,10 @@ final class LineAppender {
   private final LogName log;
   private final long firstRequestId;
   private final EntryExtension extension;
+
+  /** What an append takes beside its line, including the key and the headers. */
+  private final int overheadBytes;
+
   private final Consumer<AppendResult> acknowledgementPrinter;
   private final CompletableFuture<String> completion = new CompletableFuture<>();
 
@@ -67,6 +73,9 @@ final class LineAppender {
     this.log = log;
     this.firstRequestId = firstRequestId;
     this.extension = extension;
+    var emptyEntry = new NewEntry(log, new byte[0], firstRequestId, extension);
+    overheadBytes =
+        LINE_OVERHEAD_BYTES + emptyEntry.encodeEntry(client.getClientId().getBytes(UTF_8)).length;
     this.acknowledgementPrinter = acknowledgementPrinter;
   }
 
@@ -103,7 +112,7 @@ final class LineAppender {
     if (requestId < 0) {
       throw new CommandException("the next request id exceeds " + Long.MAX_VALUE);
     }
-    int byteCount = line.length + LINE_OVERHEAD_BYTES;
+    int byteCount = line.length + overheadBytes;
     window.addAppend(byteCount);
     long submitNanos = System.nanoTime();
     submittedCount++;

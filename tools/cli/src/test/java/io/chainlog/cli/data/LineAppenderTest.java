@@ -1,6 +1,7 @@
 package io.chainlog.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.client.ChainlogClient;
@@ -12,6 +13,8 @@ import io.chainlog.protocol.EntryExtension;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,12 +23,7 @@ class LineAppenderTest {
 
   @Test
   void refusesLinesWhoseLogWasSelectedInAFormerTopic(@TempDir Path directory) throws Exception {
-    var options =
-        LocalClusterOptions.createBuilder(directory)
-            .setNodeCount(1)
-            .setLogCount(1)
-            .setControllerCount(1);
-    try (var cluster = LocalCluster.startCluster(options.build());
+    try (var cluster = startCluster(directory);
         var client =
             ChainlogClient.connect(
                 cluster.createClientOptions().setRequestTimeout(TIMEOUT).build(), "writer")) {
@@ -45,5 +43,58 @@ class LineAppenderTest {
       assertThatThrownBy(appender.startAppending(lines, false)::join)
           .hasMessageContaining("UNKNOWN_TOPIC");
     }
+  }
+
+  @Test
+  void countsKeyBytesInItsWindow(@TempDir Path directory) throws Exception {
+    var inputThread = new CompletableFuture<Thread>();
+    var input =
+        new ByteArrayInputStream("a\nb\nc\n".getBytes(UTF_8)) {
+          @Override
+          public synchronized int read(byte[] bytes, int index, int length) {
+            inputThread.complete(Thread.currentThread());
+            return super.read(bytes, index, length);
+          }
+        };
+    // A line leaves the window only after it is printed.
+    var printerRelease = new CompletableFuture<Void>();
+    var firstResult = new CompletableFuture<Void>();
+    try (var cluster = startCluster(directory);
+        var client =
+            ChainlogClient.connect(
+                cluster.createClientOptions().setRequestTimeout(TIMEOUT).build(), "writer")) {
+      var appender =
+          new LineAppender(
+              client,
+              client.getTopicLayout("default").join(),
+              new LogName("default", 0),
+              0,
+              EntryExtension.EMPTY.withKey(new byte[60_000]),
+              TIMEOUT,
+              _ -> {
+                firstResult.complete(null);
+                printerRelease.join();
+              });
+      var summary = appender.startAppending(new LineReader(input, 100, false), false);
+      firstResult.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      Thread thread = inputThread.join();
+      while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+        Thread.sleep(10);
+      }
+      boolean isInputBlocked = thread.isAlive();
+      printerRelease.complete(null);
+
+      assertThat(isInputBlocked).isTrue();
+      assertThat(summary.join()).startsWith("3 acknowledged");
+    }
+  }
+
+  private static LocalCluster startCluster(Path directory) {
+    var options =
+        LocalClusterOptions.createBuilder(directory)
+            .setNodeCount(1)
+            .setLogCount(1)
+            .setControllerCount(1);
+    return LocalCluster.startCluster(options.build());
   }
 }
