@@ -6,7 +6,6 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.client.Destination;
 import io.chainlog.client.NewEntry;
-import io.chainlog.platform.SpaceReserve;
 import io.chainlog.protocol.Request;
 import java.io.Closeable;
 import java.io.IOException;
@@ -27,13 +26,13 @@ public final class DiskQueue implements Closeable {
   private final EventJournal journal;
   private final QueueSender sender;
 
-  private final UndeliverableStore undeliverable;
+  private final RefusedEvents refusedEvents;
 
   /** Guarded by itself, so that request ids increase in the order of the journal. */
   private final RequestIdBlock requestIds = new RequestIdBlock(new SecureRandom());
 
-  private DiskQueue(EventJournal journal, QueueSender sender, UndeliverableStore undeliverable) {
-    this.undeliverable = undeliverable;
+  private DiskQueue(EventJournal journal, QueueSender sender, RefusedEvents refusedEvents) {
+    this.refusedEvents = refusedEvents;
     this.journal = journal;
     this.sender = sender;
   }
@@ -68,7 +67,7 @@ public final class DiskQueue implements Closeable {
             clientId);
     QueueDirectory files = null;
     try {
-      var reserve = createReserve(directory, maxBytes);
+      var reserve = new QueueReserve(directory, maxBytes);
       files = QueueDirectory.openDirectory(directory, clientId);
       var bindings = new TopicBindings(directory, reserve, !files.listSegmentBases().isEmpty());
       var undeliverable = new UndeliverableStore(directory, reserve);
@@ -76,9 +75,10 @@ public final class DiskQueue implements Closeable {
       var journal =
           new EventJournal(
               files, reserve, undeliverable, maxBytes, new SecureRandom().nextLong(1L << 62));
-      var sender = new QueueSender(journal, undeliverable, bindings, client, listener);
+      var refusedEvents = new RefusedEvents(journal, undeliverable);
+      var sender = new QueueSender(journal, refusedEvents, bindings, client, listener);
       sender.startThread();
-      return new DiskQueue(journal, sender, undeliverable);
+      return new DiskQueue(journal, sender, refusedEvents);
     } catch (IOException | RuntimeException e) {
       client.closeImmediately();
       if (files != null) {
@@ -111,10 +111,11 @@ public final class DiskQueue implements Closeable {
 
   /**
    * Returns the events that the queue has given up, which are in its subdirectory {@code
-   * undeliverable}.
+   * undeliverable}. One that did not fit there stays in its segment, and after a restart is listed
+   * once the queue has read that segment.
    */
   public List<UndeliverableEvent> listUndeliverableEvents() throws IOException {
-    return undeliverable.listEvents();
+    return refusedEvents.listEvents();
   }
 
   /** Moves an undeliverable event to the end of the queue, and returns its request id. */
@@ -131,17 +132,12 @@ public final class DiskQueue implements Closeable {
     NewEntry original = event.entry();
     var entry =
         new NewEntry(destination, original.payload(), original.requestId(), original.extension());
-    // The lock keeps a second refusal from being saved before the first one is deleted.
-    synchronized (undeliverable) {
-      long requestId =
-          storeEvent(
-              event.errorCode().isRequestIdRetired()
-                  ? RequestIdBlock.assignAlternateId(entry)
-                  : entry,
-              /* isRepeated= */ true);
-      undeliverable.deleteEvent(original.requestId());
-      return requestId;
-    }
+    NewEntry resent =
+        event.errorCode().isRequestIdRetired() ? RequestIdBlock.assignAlternateId(entry) : entry;
+    refusedEvents.resendEvent(
+        original.requestId(), () -> storeEvent(resent, /* isRepeated= */ true));
+    sender.signalChange();
+    return resent.requestId();
   }
 
   /** Returns the size on disk of the events that have no final result yet. */
@@ -171,14 +167,5 @@ public final class DiskQueue implements Closeable {
     journal.appendEvent(entry, isRepeated);
     sender.signalChange();
     return entry.requestId();
-  }
-
-  /**
-   * Sending frees space only after some writes of its own, so new events must never take the last
-   * bytes of the file system. The largest such write compacts a segment of 1 MiB.
-   */
-  static SpaceReserve createReserve(Path directory, long maxBytes) {
-    return new SpaceReserve(
-        directory.resolve("reserve"), (64 << 10) + Math.min(1 << 20, maxBytes / 4));
   }
 }

@@ -82,7 +82,8 @@ final class EventDispatcher {
       long position = finishedPosition;
       runStep(() -> journal.recordProgress(position));
     }
-    runStep(() -> limitDelay(journal.compactSegment(this::isFinished) ? 0 : Long.MAX_VALUE));
+    boolean isSpaceNeeded = refusedEvents.getFailure() != null;
+    runStep(() -> limitDelay(journal.compactSegment(this::isFinished, isSpaceNeeded) ? 0 : Long.MAX_VALUE));
     runStep(() -> limitDelay(readNextChunk() ? 0 : Long.MAX_VALUE));
     if (journal.hasUnmarkedEvents()) {
       limitDelay(Math.max(0, nextMarkNanos - System.nanoTime()));
@@ -193,7 +194,7 @@ final class EventDispatcher {
       return false;
     }
     if (!lastChunk.containsPosition(position)) {
-      lastChunk = journal.readChunk(position);
+      lastChunk = refusedEvents.readChunk(position);
     }
     dispatchChunk(lastChunk, maxWindowBytes);
     return true;
@@ -208,6 +209,9 @@ final class EventDispatcher {
           journal.finishEvent(event);
         }
         continue;
+      }
+      if (event.isUnsavedRefusal() && event.position() >= maxScanPosition) {
+        refusedEvents.indexUnsavedEvent(event);
       }
       if (event.position() >= scanPosition) {
         registerDestination(event);

@@ -3,7 +3,6 @@ package io.chainlog.client.queue;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.NewEntry;
 import io.chainlog.platform.DurableFiles;
-import io.chainlog.platform.SpaceReserve;
 import io.chainlog.protocol.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -32,7 +31,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The queue's events in segment files. Any thread appends; one thread reads and finishes.
+ * The queue's events in segment files. Any thread appends. One thread reads and finishes, except
+ * that any thread lists and finishes unsaved refusals. The monitor guards the content and the counts
+ * of segments, and {@code appendLock} their end, so that reading never waits for an append's sync.
  *
  * <p>The position of a complete record is never used again: each start writes to a new segment
  * after the last byte of the previous one, torn or not, and the newest segment is never deleted or
@@ -43,7 +44,9 @@ import org.slf4j.LoggerFactory;
  */
 final class EventJournal implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(EventJournal.class);
-  private static final int SEGMENT_BYTES = 1 << 20;
+
+  /** Only a segment of one event is larger, so that each rewrite fits into the reserve. */
+  static final int SEGMENT_BYTES = 1 << 20;
 
   /** The events with positions in {@code [startPosition, endPosition)}. */
   record Chunk(long startPosition, long endPosition, List<QueuedEvent> events) {
@@ -52,7 +55,7 @@ final class EventJournal implements Closeable {
     }
   }
 
-  private interface DamageHandler {
+  interface DamageHandler {
     void handleBytes(long position, byte[] bytes) throws IOException;
   }
 
@@ -69,10 +72,14 @@ final class EventJournal implements Closeable {
     boolean isFinished() {
       return finishedBytes == byteCount;
     }
+
+    boolean isHalfFinished() {
+      return 2 * finishedBytes >= byteCount;
+    }
   }
 
   private final QueueDirectory directory;
-  private final SpaceReserve reserve;
+  private final QueueReserve reserve;
   private final UndeliverableStore undeliverable;
   private final long maxBytes;
   private final long openPosition;
@@ -88,6 +95,7 @@ final class EventJournal implements Closeable {
 
   private final AtomicLong pendingBytes = new AtomicLong();
   private final Set<Long> repeatedPositions = ConcurrentHashMap.newKeySet();
+  private final Object appendLock = new Object();
   private FileOutputStream activeSegment;
   private boolean hasWriteFailed;
   private volatile boolean isClosed;
@@ -110,7 +118,7 @@ final class EventJournal implements Closeable {
   /** Takes ownership of {@code directory}. An empty one starts at {@code initialPosition}. */
   EventJournal(
       QueueDirectory directory,
-      SpaceReserve reserve,
+      QueueReserve reserve,
       UndeliverableStore undeliverable,
       long maxBytes,
       long initialPosition)
@@ -171,7 +179,8 @@ final class EventJournal implements Closeable {
   }
 
   /** Returns once the event is synced. {@code isRepeated} says that its request id is not new. */
-  synchronized void appendEvent(NewEntry entry, boolean isRepeated) throws IOException {
+  void appendEvent(NewEntry entry, boolean isRepeated) throws IOException {
+ synchronized (appendLock) {
     if (hasWriteFailed) {
       throw new IOException("queue directory=" + directory + " must be reopened after a failure");
     }
@@ -182,10 +191,15 @@ final class EventJournal implements Closeable {
           ErrorCode.DISK_FULL,
           "queue directory=%s is at its limit, maxBytes=%d".formatted(directory, maxBytes));
     }
-    reserve.allocateSpace();
+    reserve.runAppend(() -> appendRecord(record, position, isRepeated));
+    }
+  }
+
+  private void appendRecord(byte[] record, long position, boolean isRepeated) throws IOException {
     // After a failed write or sync the file's content is unknown, so nothing may follow it.
     hasWriteFailed = true;
-    if (position - segments.lastKey() >= SEGMENT_BYTES) {
+    long segmentBytes = position - segments.lastKey();
+    if (segmentBytes > 0 && segmentBytes + record.length > SEGMENT_BYTES) {
       activeSegment.close();
       activeSegment = directory.openSegment(position);
       segments.put(position, new Segment(0));
@@ -220,11 +234,7 @@ final class EventJournal implements Closeable {
   }
 
   /** Reads the synced events of one segment, from {@code position} or earlier to its end. */
-  Chunk readChunk(long position) throws IOException {
-    return readChunk(position, undeliverable::saveDamagedBytes);
-  }
-
-  private Chunk readChunk(long position, DamageHandler damageHandler) throws IOException {
+  synchronized Chunk readChunk(long position, DamageHandler damageHandler) throws IOException {
     long syncedPosition = endPosition;
     long base = findBase(position);
     Long nextBase = segments.higherKey(position);
@@ -244,11 +254,29 @@ final class EventJournal implements Closeable {
     return new Chunk(chunkStart, chunkEnd, events);
   }
 
+  /** Returns the unsaved refusals of the segment at {@code base}, which may have been deleted. */
+  synchronized List<QueuedEvent> readUnsavedRefusals(long base) throws IOException {
+    var events = new ArrayList<QueuedEvent>();
+    if (segments.containsKey(base)) {
+      visitRecords(
+          base,
+          (event, location) -> {
+            if (event.isUnsavedRefusal() && event.position() >= finishedPosition) {
+              events.add(event);
+            }
+          });
+    }
+    return events;
+  }
+
   /**
    * Overwrites the checksum of the event's record. Only the first mark is synced, because losing
    * the second only saves the event again.
    */
-  void markEvent(QueuedEvent event, ResultMark mark) throws IOException {
+  synchronized void markEvent(QueuedEvent event, ResultMark mark) throws IOException {
+    if (isClosed) {
+      throw new IOException("queue directory=" + directory + " is closed");
+    }
     long base = findBase(event.position());
     if (!recordLocations.containsKey(event.position())) {
       recordLocations.clear();
@@ -271,7 +299,7 @@ final class EventJournal implements Closeable {
    * Marks the acknowledged events that follow an unfinished one. After a trim, the log would refuse
    * them if a later process sent them again. Not synced, like the progress.
    */
-  void markAcknowledgedEvents(Predicate<QueuedEvent> hasResult) throws IOException {
+  synchronized void markAcknowledgedEvents(Predicate<QueuedEvent> hasResult) throws IOException {
     for (var segment : Map.copyOf(unmarkedPositions).entrySet()) {
       long base = segment.getKey();
       if (!isClosed && segment.getValue() >= finishedPosition) {
@@ -287,7 +315,7 @@ final class EventJournal implements Closeable {
                     location.checksum() ^ ResultMark.ACKNOWLEDGED.encodeMark());
               }
             });
-        directory.overwriteChecksums(base, checksums, /* isSynced= */ false);
+        reserve.runWrite(() -> directory.overwriteChecksums(base, checksums, /* isSynced= */ false));
       }
       unmarkedPositions.remove(base);
     }
@@ -307,7 +335,7 @@ final class EventJournal implements Closeable {
   }
 
   /** Releases the space of an event that has its final result. */
-  void finishEvent(QueuedEvent event) {
+  synchronized void finishEvent(QueuedEvent event) {
     repeatedPositions.remove(event.position());
     Segment segment = getSegment(event.position());
     long byteCount = Math.min(event.byteCount(), segment.byteCount - segment.finishedBytes);
@@ -321,7 +349,7 @@ final class EventJournal implements Closeable {
   }
 
   /** Records that every event before {@code position} is finished, and deletes whole segments. */
-  void recordProgress(long position) throws IOException {
+  synchronized void recordProgress(long position) throws IOException {
     try {
       reserve.runWrite(() -> directory.writeProgress(position));
     } catch (IOException e) {
@@ -339,16 +367,18 @@ final class EventJournal implements Closeable {
    * Compacts one segment, and returns whether it did. One with unfinished events is rewritten only
    * if finished events take more than two segments and an eighth of the pending bytes, which bounds
    * both the space and the rewriting. Others go first, because their deletion needs no space.
+   *
+   * @param isSpaceNeeded also rewrites a segment of which at least half is finished
    */
-  boolean compactSegment(Predicate<QueuedEvent> isFinished) throws IOException {
+  synchronized boolean compactSegment(Predicate<QueuedEvent> isFinished, boolean isSpaceNeeded) throws IOException {
     boolean isRewriteDue = finishedBytes > 2L * SEGMENT_BYTES + pendingBytes.get() / 8;
-    if (!isRewriteDue && !mayHaveFinishedSegment) {
+    if (!isRewriteDue && !isSpaceNeeded && !mayHaveFinishedSegment) {
       return false;
     }
     Optional<Long> selectedBase =
         segments.headMap(segments.lastKey()).entrySet().stream()
             .filter(segment -> segment.getValue().finishedBytes > 0)
-            .filter(segment -> isRewriteDue || segment.getValue().isFinished())
+            .filter(segment -> isRewriteDue || segment.getValue().isFinished() || (isSpaceNeeded && segment.getValue().isHalfFinished()))
             .max(
                 Map.Entry.comparingByValue(
                     Comparator.comparing(Segment::isFinished)
@@ -386,12 +416,13 @@ final class EventJournal implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     isClosed = true;
+    synchronized (appendLock) {
     try (directory) {
       activeSegment.close();
-    }
+    }}
   }
 
-  private long findBase(long position) {
+  long findBase(long position) {
     return Objects.requireNonNull(segments.floorKey(position));
   }
 
@@ -429,7 +460,7 @@ final class EventJournal implements Closeable {
       Files.delete(directory.getSegmentPath(base));
       segments.remove(base);
     } else {
-      reserve.runWrite(() -> DurableFiles.writeFile(directory.getSegmentPath(base), records));
+      reserve.runCopy(() -> DurableFiles.writeFile(directory.getSegmentPath(base), records));
       segments.put(base, new Segment(records.length));
     }
     unmarkedPositions.remove(base);

@@ -214,7 +214,7 @@ final class LogSender {
     if (code == ErrorCode.REQUEST_ID_REUSED || (code.isRequestIdRetired() && !slot.mayBeStored)) {
       NewEntry entry = RequestIdBlock.assignAlternateId(slot.event.entry());
       LOGGER.warn("{}; retrying with requestId={}", result, entry.requestId());
-      slot.event = new QueuedEvent(slot.event.position(), slot.event.byteCount(), entry, null);
+      slot.event = slot.event.withEntry(entry);
       // An earlier process may have met the same refusal, so mayBeStored stays as it is.
       retryTimer.startBackoff();
     } else if (UNDELIVERABLE_CODES.contains(code)) {

@@ -155,10 +155,23 @@ final class QueueDirectory implements Closeable {
         DurableFiles.isPresent(file)
             ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
             : null;
-    if (actual == null || actual.equals(formatIdentity(1, clientId))) {
+    if (actual == null) {
       DurableFiles.writeFile(file, expected.getBytes(StandardCharsets.UTF_8));
+    } else if (actual.equals(formatIdentity(1, clientId))) {
+      convertIdentity(file, expected.getBytes(StandardCharsets.UTF_8));
     } else if (!actual.equals(expected)) {
       throw new IOException("%s holds \"%s\", expected \"%s\"".formatted(file, actual, expected));
+    }
+  }
+
+  /** Without a free block it overwrites the file. One byte changes, so no write can be torn. */
+  private static void convertIdentity(Path file, byte[] identity) throws IOException {
+    try {
+      DurableFiles.writeFile(file, identity);
+    } catch (IOException e) {
+      try (var output = new RandomAccessFile(file.toFile(), "rwd")) {
+        output.write(identity);
+      }
     }
   }
 

@@ -33,12 +33,12 @@ final class QueueSender {
 
   QueueSender(
       EventJournal journal,
-      UndeliverableStore undeliverable,
+      RefusedEvents refusedEvents,
       TopicBindings bindings,
       ChainlogClient client,
       Consumer<AppendResult> listener) {
     this.journal = journal;
-    refusedEvents = new RefusedEvents(journal, undeliverable);
+    this.refusedEvents = refusedEvents;
     this.bindings = bindings;
     this.client = client;
     this.listener = listener;

@@ -29,8 +29,10 @@ import org.jspecify.annotations.Nullable;
  *
  * The body is an {@link EntryFormat} entry. In a record of release 1.0.0 it is the payload, and the
  * position is the request id.
+ *
+ * @param storedRequestId the record's request id, even if {@code entry} has an alternate one
  */
-record QueuedEvent(long position, int byteCount, NewEntry entry, @Nullable ResultMark mark) {
+record QueuedEvent(long position, int byteCount, NewEntry entry, long storedRequestId, @Nullable ResultMark mark) {
   private static final int POSITION_INDEX = 4;
   private static final int BYTE_COUNT_INDEX = 12;
   private static final int HEADER_BYTES = 26;
@@ -130,7 +132,7 @@ record QueuedEvent(long position, int byteCount, NewEntry entry, @Nullable Resul
                 topic, selector, routingKey == null ? extension.key() : routingKey)
             : new LogName(topic, (int) selector);
     return new QueuedEvent(
-        position, byteCount, new NewEntry(destination, payload, requestId, extension), mark);
+        position, byteCount, new NewEntry(destination, payload, requestId, extension), requestId, mark);
   }
 
   /** Returns the destination's key if it is not the stored one, else null. */
@@ -139,6 +141,10 @@ record QueuedEvent(long position, int byteCount, NewEntry entry, @Nullable Resul
             && !Arrays.equals(key.key(), entry.extension().key())
         ? key.key()
         : null;
+  }
+
+  QueuedEvent withEntry(NewEntry newEntry) {
+    return new QueuedEvent(position, byteCount, newEntry, storedRequestId, mark);
   }
 
   long getEndPosition() {

@@ -1,7 +1,6 @@
 package io.chainlog.client.queue;
 
 import io.chainlog.platform.DurableFiles;
-import io.chainlog.platform.SpaceReserve;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -15,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The queue's file {@code topics}, with a property {@code NAME=TOPIC_ID,START_POSITION} for each
- * topic that the queue has resolved.
+ * topic that the queue has resolved. A topic for which that file could not be written uses {@link BindingMarkers} from then on, which take precedence.
  */
 final class TopicBindings {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopicBindings.class);
@@ -29,13 +28,15 @@ final class TopicBindings {
   record Binding(long topicId, long startPosition) {}
 
   private final Path file;
-  private final SpaceReserve reserve;
+  private final QueueReserve reserve;
+  private final BindingMarkers markers;
   private final Map<String, Binding> bindings = new HashMap<>();
 
   /** Without a journal the file is deleted, because a new journal has unrelated positions. */
-  TopicBindings(Path queueDirectory, SpaceReserve reserve, boolean hasJournal) throws IOException {
+  TopicBindings(Path queueDirectory, QueueReserve reserve, boolean hasJournal) throws IOException {
     this.reserve = reserve;
     file = queueDirectory.resolve("topics");
+    markers = new BindingMarkers(queueDirectory, hasJournal);
     if (!hasJournal) {
       Files.deleteIfExists(file);
     } else if (DurableFiles.isPresent(file)) {
@@ -44,11 +45,24 @@ final class TopicBindings {
   }
 
   Binding getBinding(String topic) {
-    return bindings.getOrDefault(topic, new Binding(0, 0));
+    Binding marked = markers.findBinding(topic);
+    return marked != null ? marked : bindings.getOrDefault(topic, new Binding(0, 0));
   }
 
   /** Returns once {@code binding} is durable. */
   void saveBinding(String topic, Binding binding) throws IOException {
+    if (markers.findBinding(topic) == null) {
+      try {
+        writeBinding(topic, binding);
+        return;
+      } catch (IOException e) {
+        LOGGER.warn("cannot write {}; topic={} gets a marker file: {}", file, topic, e.toString());
+      }
+    }
+    markers.saveBinding(topic, binding);
+  }
+
+  private void writeBinding(String topic, Binding binding) throws IOException {
     if (binding.equals(bindings.get(topic))) {
       return;
     }

@@ -7,7 +7,6 @@ import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
 import io.chainlog.platform.DurableFiles;
-import io.chainlog.platform.SpaceReserve;
 import io.chainlog.protocol.BigEndian;
 import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.ErrorCode;
@@ -20,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
@@ -39,9 +37,9 @@ final class UndeliverableStore {
   private static final String PROPERTIES_SUFFIX = ".properties";
 
   private final Path directory;
-  private final SpaceReserve reserve;
+  private final QueueReserve reserve;
 
-  UndeliverableStore(Path queueDirectory, SpaceReserve reserve) {
+  UndeliverableStore(Path queueDirectory, QueueReserve reserve) {
     this.reserve = reserve;
     directory = queueDirectory.resolve("undeliverable");
   }
@@ -51,23 +49,25 @@ final class UndeliverableStore {
     long requestId = event.entry().requestId();
     var text = new ByteArrayOutputStream();
     encodeProperties(event).store(text, null);
-    Path payloadFile = writeFile(requestId + PAYLOAD_SUFFIX, event.entry().payload());
-    writeFile(requestId + PROPERTIES_SUFFIX, text.toByteArray());
+    Path payloadFile = directory.resolve(requestId + PAYLOAD_SUFFIX);
+    Path propertiesFile = directory.resolve(requestId + PROPERTIES_SUFFIX);
+    reserve.runCopy(() -> writeFile(payloadFile, event.entry().payload()));
+    reserve.runCopy(() -> writeFile(propertiesFile, text.toByteArray()));
     return payloadFile;
   }
 
   /** A torn write cannot be told from corruption of the last record, so both are kept. */
   synchronized void saveDamagedBytes(long position, byte[] bytes) throws IOException {
     String checksum = HexFormat.of().toHexDigits(BigEndian.computeCrc32c(bytes, 0, bytes.length));
-    String fileName = position + "-" + checksum + ".damaged";
-    if (!DurableFiles.isPresent(directory.resolve(fileName))) {
-      Path file = writeFile(fileName, bytes);
+    Path file = directory.resolve(position + "-" + checksum + ".damaged");
+    if (!DurableFiles.isPresent(file)) {
+      reserve.runWrite(() -> writeFile(file, bytes));
       LOGGER.warn(
           "skipped byteCount={} of a torn or corrupt event; kept in {}", bytes.length, file);
     }
   }
 
-  /** Returns the intact events in the order of their request ids. */
+  /** Returns the intact events. */
   synchronized List<UndeliverableEvent> listEvents() throws IOException {
     if (!DurableFiles.isPresent(directory)) {
       return List.of();
@@ -83,7 +83,6 @@ final class UndeliverableStore {
         }
       }
     }
-    events.sort(Comparator.comparingLong(event -> event.entry().requestId()));
     return events;
   }
 
@@ -92,13 +91,9 @@ final class UndeliverableStore {
     Files.deleteIfExists(directory.resolve(requestId + PAYLOAD_SUFFIX));
   }
 
-  private Path writeFile(String fileName, byte[] bytes) throws IOException {
-    reserve.runWrite(
-        () -> {
-          DurableFiles.createPrivateDirectory(directory);
-          DurableFiles.writeFile(directory.resolve(fileName), bytes);
-        });
-    return directory.resolve(fileName);
+  private void writeFile(Path file, byte[] bytes) throws IOException {
+    DurableFiles.createPrivateDirectory(directory);
+    DurableFiles.writeFile(file, bytes);
   }
 
   private static Properties encodeProperties(UndeliverableEvent event) {

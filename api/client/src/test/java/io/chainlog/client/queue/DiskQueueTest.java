@@ -18,7 +18,6 @@ import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Header;
 import io.chainlog.protocol.Request;
-import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -560,7 +559,6 @@ class DiskQueueTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "t25-2", message = "listed events")
   void listsARefusedEventThatCannotBeCopied() throws Exception {
     try (DiskQueue queue = openQueue()) {
       setOffline(true);
@@ -642,18 +640,18 @@ class DiskQueueTest {
     enqueueOffline("a");
     Path file = directory.resolve("reserve");
     assertThat(Files.size(file)).isGreaterThan(1 << 20);
-    DiskQueue.createReserve(directory, 20 << 20).runWrite(() -> Files.createFile(file));
+    new QueueReserve(directory, 20 << 20).runWrite(() -> Files.createFile(file));
     assertThat(file).isEmptyFile();
   }
 
   @Test
-  @ExpectedFailure(bug = "t22-6", message = "identity.tmp")
   void opensFormat1WhileItsConversionCannotBeWritten() throws Exception {
     Files.writeString(directory.resolve("identity"), "format=1 clientId=t");
     // The write of the temporary file then fails, as it does on a full disk.
     Files.createDirectories(directory.resolve("identity.tmp/child"));
 
     assertThatNoException().isThrownBy(() -> openQueue().close());
+    assertThat(directory.resolve("identity")).hasContent("format=2 clientId=t");
   }
 
   @Test
