@@ -10,8 +10,12 @@ public interface ConnectionListener {
 
   void handleResponse(Response response);
 
-  /** Part of a response has arrived, so the connection is slow and not silent. */
-  void handlePartialResponse();
+  /**
+   * Part of a response has arrived, so the connection is slow and not silent.
+   *
+   * @param correlationId that of the response, or 0 until its header is complete
+   */
+  void handlePartialResponse(int correlationId);
 
   /** The connection failed or closed. The code is {@code UNAVAILABLE} unless a retry is useless. */
   void handleClose(ChainlogException cause);

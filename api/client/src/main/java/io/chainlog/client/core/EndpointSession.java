@@ -95,7 +95,9 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   private long reconnectNanos;
 
   private long lastReceiveNanos;
-  private boolean hasPartialResponse;
+
+  /** The correlation id of the response that has arrived in part, or 0. */
+  private int partialCorrelationId;
 
   /** The time of the last received bytes, or of a later request that found none outstanding. */
   private long silenceStartNanos;
@@ -192,9 +194,30 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     return isResponseOwed() ? nowNanos - silenceStartNanos : 0;
   }
 
-  /** Returns whether a response is arriving, of which bytes came within {@code maxAgeNanos}. */
-  boolean isReceiving(long maxAgeNanos, long nowNanos) {
-    return hasPartialResponse && nowNanos - lastReceiveNanos < maxAgeNanos;
+  /** Returns whether part of a response to {@code correlationId} came within {@code maxAgeNanos}. */
+  boolean isReceiving(int correlationId, long maxAgeNanos, long nowNanos) {
+    return correlationId != CONNECTION_CORRELATION_ID
+        && correlationId == partialCorrelationId
+        && nowNanos - lastReceiveNanos < maxAgeNanos;
+  }
+
+  /** Like {@link #isReceiving}, for any request but a subscription, whose responses have no end. */
+  boolean isReceivingFinalResponse(long maxAgeNanos, long nowNanos) {
+    ResponseHandler handler = handlers.get(computeHandlerKey(partialCorrelationId));
+    return (handler == null || !handler.isStreaming())
+        && isReceiving(partialCorrelationId, maxAgeNanos, nowNanos);
+  }
+
+  /**
+   * Closes the connection if the response that is arriving has no handler. Otherwise each retry of a
+   * large read could time out behind the response to the previous one.
+   */
+  void abortAbandonedResponse() {
+    if (partialCorrelationId != CONNECTION_CORRELATION_ID
+        && !handlers.containsKey(computeHandlerKey(partialCorrelationId))) {
+      closeConnection(
+          createFailure(ErrorCode.UNAVAILABLE, "a request timed out behind an abandoned response"));
+    }
   }
 
   RoundTripEstimator getRoundTrips() {
@@ -414,8 +437,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   @Override
   public void handleResponse(Response response) {
-    handlePartialResponse();
-    hasPartialResponse = false;
+    handlePartialResponse(CONNECTION_CORRELATION_ID);
     if (response.correlationId() != CONNECTION_CORRELATION_ID) {
       dispatchResponse(response);
     } else if (response instanceof Response.Stopping) {
@@ -430,10 +452,10 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   }
 
   @Override
-  public void handlePartialResponse() {
+  public void handlePartialResponse(int correlationId) {
     lastReceiveNanos = context.getNowNanos();
     silenceStartNanos = lastReceiveNanos;
-    hasPartialResponse = true;
+    partialCorrelationId = correlationId;
     isProbed = false;
     cancelHandshake();
   }
@@ -487,6 +509,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     cancelHandshake();
     if (connection != null) {
       connection.close();
+      partialCorrelationId = CONNECTION_CORRELATION_ID;
       connection = null;
     }
   }

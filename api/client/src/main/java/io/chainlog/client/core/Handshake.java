@@ -146,9 +146,9 @@ final class Handshake {
     }
 
     @Override
-    public void handlePartialResponse() {
+    public void handlePartialResponse(int correlationId) {
       if (!isClosed && hasResponse) {
-        listener.handlePartialResponse();
+        listener.handlePartialResponse(correlationId);
       }
     }
 

@@ -167,12 +167,14 @@ public final class LogSubscription extends PendingOperation implements Subscript
         endAttempt();
       } else if (attempt.isTimedOut(nowNanos)) {
         timeoutCount++;
-        members.recordFailure(attempt.session.getAddress(), nowNanos);
+        EndpointSession session = attempt.session;
+        members.recordFailure(session.getAddress(), nowNanos);
         endAttempt();
+        session.abortAbandonedResponse();
       }
     }
     String replacement =
-        attempt == null ? null : members.findBetterMember(attempt.session.getAddress(), nowNanos);
+        attempt == null || attempt.isSlowDownload(nowNanos) ? null : members.findBetterMember(attempt.session.getAddress(), nowNanos);
     if (replacement != null
         && client
             .getReadPool()
@@ -343,7 +345,17 @@ public final class LogSubscription extends PendingOperation implements Subscript
                 timeoutNanos,
                 LIVE_CONNECTION_TIMEOUT_FACTOR * computeTimeoutNanos(context.roundTrips));
       }
-      return nowNanos - silenceStartNanos >= timeoutNanos;
+      return nowNanos - silenceStartNanos >= timeoutNanos && !isSlowDownload(nowNanos);
+    }
+
+    /**
+     * Returns whether a response is arriving after the previous attempt timed out. The client's own
+     * link is then the likely cause, and another move would only restart the batch.
+     */
+    boolean isSlowDownload(long nowNanos) {
+      return timeoutCount > 0
+          && session.isReceiving(
+              correlationId, context.options.getSilenceTimeoutNanos(), nowNanos);
     }
 
     private long computeTimeoutNanos(RoundTripEstimator roundTrips) {

@@ -99,7 +99,7 @@ final class Query<T extends Response> extends PendingOperation {
       failQuery(log.getFatalFailure());
     } else if (waitedNanos >= timeoutNanos && !isReceivingEntries(timeoutNanos, nowNanos)) {
       String awaited = (log == null ? "" : log + " at ") + target.addresses().get();
-      failQuery(CoreContext.createTimeout(timeoutNanos, awaited, lastFailure));
+      handleTimeout(CoreContext.createTimeout(timeoutNanos, awaited, lastFailure));
     } else {
       if (log != null && log.getEpoch() != routeEpoch) {
         routeEpoch = log.getEpoch();
@@ -132,11 +132,18 @@ final class Query<T extends Response> extends PendingOperation {
 
   /** A batch is sent whole, so a retry of a read could not finish sooner on a slow link. */
   private boolean isReceivingEntries(long maxAgeNanos, long nowNanos) {
-    return answerType == Response.Entries.class && isReceiving(maxAgeNanos, nowNanos);
+    return answerType == Response.Entries.class
+        && attempts.stream()
+            .anyMatch(sent -> sent.session.isReceiving(sent.correlationId, maxAgeNanos, nowNanos));
   }
 
-  private boolean isReceiving(long maxAgeNanos, long nowNanos) {
-    return attempts.stream().anyMatch(sent -> sent.session.isReceiving(maxAgeNanos, nowNanos));
+  private void handleTimeout(ChainlogException failure) {
+    List<Attempt> lateAttempts = List.copyOf(attempts);
+    cancelAttempts();
+    if (answerType == Response.Entries.class) {
+      lateAttempts.forEach(attempt -> attempt.session.abortAbandonedResponse());
+    }
+    failQuery(failure);
   }
 
   private boolean isRepeatable() {
@@ -151,7 +158,9 @@ final class Query<T extends Response> extends PendingOperation {
             + 2 * context.roundTrips.getMinNanos();
     nextAttemptNanos = nowNanos + hedgeNanos;
     // A second copy of a large answer would only halve the rate of the first.
-    boolean isReceiving = isReceiving(hedgeNanos / 2, nowNanos);
+    boolean isReceiving =
+        attempts.stream()
+            .anyMatch(sent -> sent.session.isReceivingFinalResponse(hedgeNanos / 2, nowNanos));
     EndpointSession session =
         attempts.isEmpty() || (isRepeatable() && !isReceiving) ? selectSession() : null;
     if (session != null) {

@@ -69,7 +69,7 @@ final class RollbackProbe implements ConnectionListener {
   }
 
   @Override
-  public void handlePartialResponse() {}
+  public void handlePartialResponse(int correlationId) {}
 
   @Override
   public void handleClose(ChainlogException cause) {

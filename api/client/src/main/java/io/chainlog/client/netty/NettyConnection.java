@@ -140,7 +140,10 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     while (!isClosed && input.isReadable()) {
       int frameBytes = FrameFormat.findFrameBytes(input, FrameFormat.MAX_RESPONSE_BYTES);
       if (frameBytes < 0) {
-        listener.handlePartialResponse();
+        listener.handlePartialResponse(
+            input.readableBytes() < FrameFormat.HEADER_BYTES
+                ? 0
+                : input.getInt(input.readerIndex() + FrameFormat.CORRELATION_ID_INDEX));
         return;
       }
       hasResponse = true;

@@ -146,6 +146,9 @@ public final class SimulatedNetwork implements Connector {
     private final FakeCluster.Peer peer;
     private boolean isReset;
 
+    /** A connection delivers its responses in order. */
+    private long downloadEndNanos = scheduler.getMonotonicNanos();
+
     /** A stream that lost bytes delivers nothing more. */
     private boolean hasLostData;
 
@@ -159,10 +162,14 @@ public final class SimulatedNetwork implements Connector {
           response instanceof Response.Entries entries && !entries.batches().isEmpty()
               ? entriesDownloadNanos
               : 0;
+      long queueNanos = Math.max(0, downloadEndNanos - scheduler.getMonotonicNanos());
+      downloadEndNanos = scheduler.getMonotonicNanos() + queueNanos + durationNanos;
       for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos += 20_000_000) {
-        deliver(elapsedNanos, listener::handlePartialResponse);
+        deliver(
+            queueNanos + elapsedNanos,
+            () -> listener.handlePartialResponse(response.correlationId()));
       }
-      deliver(durationNanos, () -> listener.handleResponse(response));
+      deliver(queueNanos + durationNanos, () -> listener.handleResponse(response));
     }
 
     @Override

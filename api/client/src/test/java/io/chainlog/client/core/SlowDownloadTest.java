@@ -1,0 +1,119 @@
+package io.chainlog.client.core;
+
+import static io.chainlog.client.testing.SimulatedNetwork.LOG;
+import static io.chainlog.client.testing.SimulatedNetwork.TAIL;
+import static io.chainlog.client.testing.SimulatedNetwork.appendText;
+import static io.chainlog.client.testing.SimulatedNetwork.createOptions;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.ReadResult;
+import io.chainlog.client.StartPosition;
+import io.chainlog.client.SubscriptionListener;
+import io.chainlog.client.testing.SimulatedNetwork;
+import io.chainlog.protocol.Request;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SlowDownloadTest {
+  private final SimulatedNetwork network = new SimulatedNetwork();
+  private final ClientCore client = network.createClient(createOptions());
+  private final CompletableFuture<LogEntry> firstEntry = new CompletableFuture<>();
+
+  @BeforeEach
+  void appendEntry() {
+    network.awaitResult(appendText(client, 0, "scan"));
+  }
+
+  @Test
+  void timesOutReadBehindResponsesOfSubscription() {
+    startSubscriptionWithBacklog();
+    crashOtherMembers(
+        network.cluster.received.stream()
+            .filter(received -> received.request() instanceof Request.Subscribe)
+            .reduce((earlier, later) -> later)
+            .orElseThrow()
+            .address());
+
+    CompletableFuture<ReadResult> read = client.read(LOG, 0, 1);
+    network.scheduler.advanceMillis(9_900);
+    assertThat(read).isNotDone();
+    network.scheduler.advanceMillis(200);
+
+    assertThat(read).isCompletedExceptionally();
+  }
+
+  @Test
+  void readsFromAnotherMemberBehindResponsesOfSubscription() {
+    startSubscriptionWithBacklog();
+
+    // The first member of each read is random.
+    for (int index = 0; index < 10; index++) {
+      CompletableFuture<ReadResult> read = client.read(LOG, 0, 1);
+      network.scheduler.advanceMillis(3_000);
+      assertThat(read).isCompleted();
+    }
+  }
+
+  @Test
+  void completesRetryOfReadThatTimedOutBehindAnotherRead() {
+    crashOtherMembers(TAIL);
+    network.entriesDownloadNanos = SECONDS.toNanos(40);
+    CompletableFuture<ReadResult> firstRead = client.read(LOG, 0, 1);
+    network.scheduler.advanceMillis(1_000);
+
+    CompletableFuture<ReadResult> secondRead = client.read(LOG, 0, 1);
+    for (int retryCount = 0; retryCount < 10; retryCount++) {
+      secondRead = secondRead.exceptionallyCompose(failure -> client.read(LOG, 0, 1));
+    }
+    network.scheduler.advanceMillis(40_000);
+    assertThat(firstRead).isCompleted();
+    network.scheduler.advanceMillis(60_000);
+
+    assertThat(secondRead).isCompleted();
+  }
+
+  @Test
+  void deliversBatchWhoseDownloadExceedsEverySubscriptionTimeout() {
+    network.entriesDownloadNanos = SECONDS.toNanos(100);
+
+    startSubscription();
+    network.scheduler.advanceMillis(120_000);
+
+    assertThat(firstEntry).isCompleted();
+  }
+
+  private void crashOtherMembers(String address) {
+    network.cluster.getMembers().stream().filter(member -> !member.equals(address)).forEach(network::crashNode);
+  }
+
+  /** Queues responses for one minute on the subscription's connection. */
+  private void startSubscriptionWithBacklog() {
+    startSubscription();
+    network.awaitResult(firstEntry);
+    network.entriesDownloadNanos = SECONDS.toNanos(1);
+    for (int requestId = 1; requestId <= 60; requestId++) {
+      network.awaitResult(appendText(client, requestId, "scan"));
+    }
+  }
+
+  private void startSubscription() {
+    client.subscribe(
+        LOG,
+        StartPosition.atOffset(0),
+        new SubscriptionListener() {
+          @Override
+          public void handleEntry(LogEntry entry) {
+            firstEntry.complete(entry);
+          }
+
+          @Override
+          public void handleError(ChainlogException failure) {
+            firstEntry.completeExceptionally(failure);
+          }
+        });
+  }
+}
