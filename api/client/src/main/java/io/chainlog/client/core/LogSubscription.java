@@ -82,6 +82,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
 
   private int failureCount;
   private int timeoutCount;
+  private boolean isCatchingUpAfterTimeout;
   private long retryNanos;
   private long lastResponseNanos;
 
@@ -167,6 +168,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
         endAttempt();
       } else if (attempt.isTimedOut(nowNanos)) {
         timeoutCount++;
+        isCatchingUpAfterTimeout = true;
         EndpointSession session = attempt.session;
         members.recordFailure(session.getAddress(), nowNanos);
         endAttempt();
@@ -349,11 +351,11 @@ public final class LogSubscription extends PendingOperation implements Subscript
     }
 
     /**
-     * Returns whether a response is arriving after the previous attempt timed out. The client's own
+     * Returns whether a response is arriving after an earlier attempt timed out. The client's own
      * link is then the likely cause, and another move would only restart the batch.
      */
     boolean isSlowDownload(long nowNanos) {
-      return timeoutCount > 0
+      return isCatchingUpAfterTimeout
           && session.isReceiving(
               correlationId, context.options.getSilenceTimeoutNanos(), nowNanos);
     }
@@ -431,6 +433,9 @@ public final class LogSubscription extends PendingOperation implements Subscript
           queryFingerprint();
         }
         cursor.addBatches(entries.batches());
+        if (entries.latestOffset() >= 0 && entries.latestOffset() <= cursor.getReceivedOffset()) {
+          isCatchingUpAfterTimeout = false;
+        }
         deliverEntries();
         if (entries.latestOffset() >= 0
             && entries.latestOffset() < position.offset()

@@ -22,6 +22,7 @@ class SlowDownloadTest {
   private final SimulatedNetwork network = new SimulatedNetwork();
   private final ClientCore client = network.createClient(createOptions());
   private final CompletableFuture<LogEntry> firstEntry = new CompletableFuture<>();
+  private int entryCount;
 
   @BeforeEach
   void appendEntry() {
@@ -86,6 +87,20 @@ class SlowDownloadTest {
     assertThat(firstEntry).isCompleted();
   }
 
+  /** Each move fetches the previous entry again, which must not restart the slow download. */
+  @Test
+  void deliversSlowBatchAfterFastComparisonOfPreviousEntry() {
+    network.entriesDownloadNanos = SECONDS.toNanos(20);
+    network.minSlowBatchBytes = 1000;
+    startSubscription();
+    network.awaitResult(firstEntry);
+
+    network.awaitResult(appendText(client, 1, "x".repeat(1000)));
+    network.scheduler.advanceMillis(30_000);
+
+    assertThat(entryCount).isEqualTo(2);
+  }
+
   private void crashOtherMembers(String address) {
     network.cluster.getMembers().stream().filter(member -> !member.equals(address)).forEach(network::crashNode);
   }
@@ -107,6 +122,7 @@ class SlowDownloadTest {
         new SubscriptionListener() {
           @Override
           public void handleEntry(LogEntry entry) {
+            entryCount++;
             firstEntry.complete(entry);
           }
 

@@ -38,6 +38,9 @@ public final class SimulatedNetwork implements Connector {
   /** The transmission time of each response that has entries. Its bytes arrive steadily. */
   public long entriesDownloadNanos;
 
+  /** A response of smaller batches has no transmission time. */
+  public int minSlowBatchBytes;
+
   /** The longest time that a request has waited for the uplink. */
   public long maxUplinkQueueNanos;
 
@@ -159,7 +162,7 @@ public final class SimulatedNetwork implements Connector {
 
     private void sendResponse(Response response) {
       long durationNanos =
-          response instanceof Response.Entries entries && !entries.batches().isEmpty()
+          response instanceof Response.Entries entries && entries.batches().stream().anyMatch(batch -> batch.getByteCount() >= minSlowBatchBytes)
               ? entriesDownloadNanos
               : 0;
       long queueNanos = Math.max(0, downloadEndNanos - scheduler.getMonotonicNanos());
