@@ -194,7 +194,9 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     return isResponseOwed() ? nowNanos - silenceStartNanos : 0;
   }
 
-  /** Returns whether part of a response to {@code correlationId} came within {@code maxAgeNanos}. */
+  /**
+   * Returns whether part of a response to {@code correlationId} came within {@code maxAgeNanos}.
+   */
   boolean isReceiving(int correlationId, long maxAgeNanos, long nowNanos) {
     return correlationId != CONNECTION_CORRELATION_ID
         && correlationId == partialCorrelationId
@@ -209,8 +211,8 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   }
 
   /**
-   * Closes the connection if the response that is arriving has no handler. Otherwise each retry of a
-   * large read could time out behind the response to the previous one.
+   * Closes the connection if the response that is arriving has no handler. Otherwise each retry of
+   * a large read could time out behind the response to the previous one.
    */
   void abortAbandonedResponse() {
     if (partialCorrelationId != CONNECTION_CORRELATION_ID

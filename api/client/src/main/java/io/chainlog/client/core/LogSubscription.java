@@ -176,7 +176,9 @@ public final class LogSubscription extends PendingOperation implements Subscript
       }
     }
     String replacement =
-        attempt == null || attempt.isSlowDownload(nowNanos) ? null : members.findBetterMember(attempt.session.getAddress(), nowNanos);
+        attempt == null || attempt.isSlowDownload(nowNanos)
+            ? null
+            : members.findBetterMember(attempt.session.getAddress(), nowNanos);
     if (replacement != null
         && client
             .getReadPool()
@@ -356,8 +358,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
      */
     boolean isSlowDownload(long nowNanos) {
       return isCatchingUpAfterTimeout
-          && session.isReceiving(
-              correlationId, context.options.getSilenceTimeoutNanos(), nowNanos);
+          && session.isReceiving(correlationId, context.options.getSilenceTimeoutNanos(), nowNanos);
     }
 
     private long computeTimeoutNanos(RoundTripEstimator roundTrips) {

@@ -83,7 +83,10 @@ final class EventDispatcher {
       runStep(() -> journal.recordProgress(position));
     }
     boolean isSpaceNeeded = refusedEvents.getFailure() != null;
-    runStep(() -> limitDelay(journal.compactSegment(this::isFinished, isSpaceNeeded) ? 0 : Long.MAX_VALUE));
+    runStep(
+        () ->
+            limitDelay(
+                journal.compactSegment(this::isFinished, isSpaceNeeded) ? 0 : Long.MAX_VALUE));
     runStep(() -> limitDelay(readNextChunk() ? 0 : Long.MAX_VALUE));
     if (journal.hasUnmarkedEvents()) {
       limitDelay(Math.max(0, nextMarkNanos - System.nanoTime()));

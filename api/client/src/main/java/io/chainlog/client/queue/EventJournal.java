@@ -32,8 +32,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The queue's events in segment files. Any thread appends. One thread reads and finishes, except
- * that any thread lists and finishes unsaved refusals. The monitor guards the content and the counts
- * of segments, and {@code appendLock} their end, so that reading never waits for an append's sync.
+ * that any thread lists and finishes unsaved refusals. The monitor guards the content and the
+ * counts of segments, and {@code appendLock} their end, so that reading never waits for an append's
+ * sync.
  *
  * <p>The position of a complete record is never used again: each start writes to a new segment
  * after the last byte of the previous one, torn or not, and the newest segment is never deleted or
@@ -180,18 +181,18 @@ final class EventJournal implements Closeable {
 
   /** Returns once the event is synced. {@code isRepeated} says that its request id is not new. */
   void appendEvent(NewEntry entry, boolean isRepeated) throws IOException {
- synchronized (appendLock) {
-    if (hasWriteFailed) {
-      throw new IOException("queue directory=" + directory + " must be reopened after a failure");
-    }
-    long position = endPosition;
-    byte[] record = QueuedEvent.encodeEvent(position, entry);
-    if (pendingBytes.get() + record.length > maxBytes) {
-      throw new ChainlogException(
-          ErrorCode.DISK_FULL,
-          "queue directory=%s is at its limit, maxBytes=%d".formatted(directory, maxBytes));
-    }
-    reserve.runAppend(() -> appendRecord(record, position, isRepeated));
+    synchronized (appendLock) {
+      if (hasWriteFailed) {
+        throw new IOException("queue directory=" + directory + " must be reopened after a failure");
+      }
+      long position = endPosition;
+      byte[] record = QueuedEvent.encodeEvent(position, entry);
+      if (pendingBytes.get() + record.length > maxBytes) {
+        throw new ChainlogException(
+            ErrorCode.DISK_FULL,
+            "queue directory=%s is at its limit, maxBytes=%d".formatted(directory, maxBytes));
+      }
+      reserve.runAppend(() -> appendRecord(record, position, isRepeated));
     }
   }
 
@@ -315,7 +316,8 @@ final class EventJournal implements Closeable {
                     location.checksum() ^ ResultMark.ACKNOWLEDGED.encodeMark());
               }
             });
-        reserve.runWrite(() -> directory.overwriteChecksums(base, checksums, /* isSynced= */ false));
+        reserve.runWrite(
+            () -> directory.overwriteChecksums(base, checksums, /* isSynced= */ false));
       }
       unmarkedPositions.remove(base);
     }
@@ -370,7 +372,8 @@ final class EventJournal implements Closeable {
    *
    * @param isSpaceNeeded also rewrites a segment of which at least half is finished
    */
-  synchronized boolean compactSegment(Predicate<QueuedEvent> isFinished, boolean isSpaceNeeded) throws IOException {
+  synchronized boolean compactSegment(Predicate<QueuedEvent> isFinished, boolean isSpaceNeeded)
+      throws IOException {
     boolean isRewriteDue = finishedBytes > 2L * SEGMENT_BYTES + pendingBytes.get() / 8;
     if (!isRewriteDue && !isSpaceNeeded && !mayHaveFinishedSegment) {
       return false;
@@ -378,7 +381,11 @@ final class EventJournal implements Closeable {
     Optional<Long> selectedBase =
         segments.headMap(segments.lastKey()).entrySet().stream()
             .filter(segment -> segment.getValue().finishedBytes > 0)
-            .filter(segment -> isRewriteDue || segment.getValue().isFinished() || (isSpaceNeeded && segment.getValue().isHalfFinished()))
+            .filter(
+                segment ->
+                    isRewriteDue
+                        || segment.getValue().isFinished()
+                        || (isSpaceNeeded && segment.getValue().isHalfFinished()))
             .max(
                 Map.Entry.comparingByValue(
                     Comparator.comparing(Segment::isFinished)
@@ -417,9 +424,10 @@ final class EventJournal implements Closeable {
   public synchronized void close() throws IOException {
     isClosed = true;
     synchronized (appendLock) {
-    try (directory) {
-      activeSegment.close();
-    }}
+      try (directory) {
+        activeSegment.close();
+      }
+    }
   }
 
   long findBase(long position) {

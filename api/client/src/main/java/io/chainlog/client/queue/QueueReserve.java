@@ -6,8 +6,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /**
- * Divides the last space of a file system between the queue's writes. Sending frees space only after
- * some writes of its own, so new events must never take the last bytes. Thread-safe.
+ * Divides the last space of a file system between the queue's writes. Sending frees space only
+ * after some writes of its own, so new events must never take the last bytes. Thread-safe.
  */
 final class QueueReserve {
   /** A copy-on-write file system allocates a block for an overwrite. ZFS has up to 128 KiB. */

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param storedRequestId the record's request id, even if {@code entry} has an alternate one
  */
-record QueuedEvent(long position, int byteCount, NewEntry entry, long storedRequestId, @Nullable ResultMark mark) {
+record QueuedEvent(
+    long position, int byteCount, NewEntry entry, long storedRequestId, @Nullable ResultMark mark) {
   private static final int POSITION_INDEX = 4;
   private static final int BYTE_COUNT_INDEX = 12;
   private static final int HEADER_BYTES = 26;
@@ -132,7 +133,11 @@ record QueuedEvent(long position, int byteCount, NewEntry entry, long storedRequ
                 topic, selector, routingKey == null ? extension.key() : routingKey)
             : new LogName(topic, (int) selector);
     return new QueuedEvent(
-        position, byteCount, new NewEntry(destination, payload, requestId, extension), requestId, mark);
+        position,
+        byteCount,
+        new NewEntry(destination, payload, requestId, extension),
+        requestId,
+        mark);
   }
 
   /** Returns the destination's key if it is not the stored one, else null. */

@@ -168,8 +168,8 @@ final class RefusedEvents {
   long retrySaves(Predicate<QueuedEvent> isAdded) {
     long finishedPosition = journal.getFinishedPosition();
     synchronized (this) {
-    resentPositions.headSet(finishedPosition).clear();
-    unsavedIdRanges.headMap(journal.findBase(finishedPosition)).clear();
+      resentPositions.headSet(finishedPosition).clear();
+      unsavedIdRanges.headMap(journal.findBase(finishedPosition)).clear();
       if (hasNewResend) {
         hasNewResend = false;
         retryTimer.resetBackoff();

@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The queue's file {@code topics}, with a property {@code NAME=TOPIC_ID,START_POSITION} for each
- * topic that the queue has resolved. A topic for which that file could not be written uses {@link BindingMarkers} from then on, which take precedence.
+ * topic that the queue has resolved. A topic for which that file could not be written uses {@link
+ * BindingMarkers} from then on, which take precedence.
  */
 final class TopicBindings {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopicBindings.class);

@@ -102,7 +102,9 @@ class SlowDownloadTest {
   }
 
   private void crashOtherMembers(String address) {
-    network.cluster.getMembers().stream().filter(member -> !member.equals(address)).forEach(network::crashNode);
+    network.cluster.getMembers().stream()
+        .filter(member -> !member.equals(address))
+        .forEach(network::crashNode);
   }
 
   /** Queues responses for one minute on the subscription's connection. */

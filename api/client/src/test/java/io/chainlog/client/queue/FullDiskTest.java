@@ -106,7 +106,8 @@ class FullDiskTest {
   @Test
   @ExpectedFailure(bug = "t25-2", message = "segment bytes")
   void freesAcknowledgedEventsInOversizedSegmentOfEarlierRelease() throws Exception {
-    byte[] accepted = QueuedEvent.encodeEvent(0, NewEntry.of(LOG, new byte[900_000]).withRequestId(1));
+    byte[] accepted =
+        QueuedEvent.encodeEvent(0, NewEntry.of(LOG, new byte[900_000]).withRequestId(1));
     byte[] refused =
         QueuedEvent.encodeEvent(
             accepted.length, NewEntry.of(UNKNOWN_LOG, new byte[1_200_000]).withRequestId(2));
@@ -196,7 +197,9 @@ class FullDiskTest {
       waitUntil(
           () ->
               server.inspectCluster(
-                  fake -> fake.received.stream().anyMatch(received -> received.request() instanceof Request.Append)));
+                  fake ->
+                      fake.received.stream()
+                          .anyMatch(received -> received.request() instanceof Request.Append)));
       Path segment = findFirstSegment();
       Files.delete(segment);
       Files.createDirectory(segment);
@@ -272,7 +275,10 @@ class FullDiskTest {
 
   private Path findFirstSegment() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
-      return files.filter(file -> file.toString().endsWith(".events")).min(Path::compareTo).orElseThrow();
+      return files
+          .filter(file -> file.toString().endsWith(".events"))
+          .min(Path::compareTo)
+          .orElseThrow();
     }
   }
 

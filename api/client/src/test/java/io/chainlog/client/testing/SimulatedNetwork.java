@@ -162,7 +162,9 @@ public final class SimulatedNetwork implements Connector {
 
     private void sendResponse(Response response) {
       long durationNanos =
-          response instanceof Response.Entries entries && entries.batches().stream().anyMatch(batch -> batch.getByteCount() >= minSlowBatchBytes)
+          response instanceof Response.Entries entries
+                  && entries.batches().stream()
+                      .anyMatch(batch -> batch.getByteCount() >= minSlowBatchBytes)
               ? entriesDownloadNanos
               : 0;
       long queueNanos = Math.max(0, downloadEndNanos - scheduler.getMonotonicNanos());
