@@ -142,9 +142,9 @@ final class CheckpointLister {
                             ? OptionalLong.empty()
                             : OptionalLong.of(saved.position().offset()),
                         range,
-                        /* hasHistoryChanged= */ code != null && code != ErrorCode.OFFSET_TRIMMED,
+                        /* hasHistoryChanged= */ code == ErrorCode.HISTORY_CHANGED,
                         /* isLost= */ saved == null,
-                        /* isUnverifiable= */ code == ErrorCode.OFFSET_TRIMMED));
+                        /* isUnverifiable= */ code != null && code.isEntryRemoved()));
               }
               return statuses;
             });

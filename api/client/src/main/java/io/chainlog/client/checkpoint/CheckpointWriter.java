@@ -42,20 +42,18 @@ final class CheckpointWriter {
     }
   }
 
-  /** What the application knows from one load and from its saves after that load. */
+  /** What the application knows from one load, if any, and from its later saves. */
   private static final class View {
-    final boolean isLoaded;
     volatile @Nullable CheckpointRecord seenRecord;
 
-    View(boolean isLoaded, @Nullable CheckpointRecord seenRecord) {
-      this.isLoaded = isLoaded;
+    View(@Nullable CheckpointRecord seenRecord) {
       this.seenRecord = seenRecord;
     }
 
     boolean hasMissedRewind(CheckpointRecord current) {
       CheckpointRecord seen = seenRecord;
       if (seen == null) {
-        return isLoaded && current.generation() > 0;
+        return current.generation() > 0;
       }
       // A client of release 1.0.0 rewinds without a generation.
       return current.generation() > seen.generation()
@@ -81,7 +79,7 @@ final class CheckpointWriter {
   private final CheckpointedLogs logs;
 
   private final ArrayDeque<Submission> submissions = new ArrayDeque<>();
-  private View currentView = new View(false, null);
+  private View currentView = new View(null);
   private boolean isSaving;
 
   CheckpointWriter(
@@ -97,7 +95,7 @@ final class CheckpointWriter {
 
   /** {@code record} is null if the load found no checkpoint. */
   synchronized void recordLoad(@Nullable CheckpointRecord record) {
-    currentView = new View(true, record);
+    currentView = new View(record);
   }
 
   /** Ascending saves that arrive during another one are merged into one save of the last value. */

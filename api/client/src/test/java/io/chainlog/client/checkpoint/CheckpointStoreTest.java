@@ -291,6 +291,23 @@ class CheckpointStoreTest {
         .hasMessageContaining("STALE_CHECKPOINT");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fencesAStoreWithoutALoadAfterAReset(boolean hasLaterSave) throws Exception {
+    otherStore.saveOffset("a", LOG, 50).get();
+    otherStore.resetOffset("a", LOG, 3).get();
+    if (hasLaterSave) {
+      otherStore.saveOffset("a", LOG, 4).get();
+    }
+
+    assertThatThrownBy(() -> store.saveOffset("a", LOG, 51).get())
+        .hasMessageContaining("STALE_CHECKPOINT");
+
+    assertThat(store.loadOffset("a", LOG).get()).hasValue(hasLaterSave ? 4 : 3);
+    store.saveOffset("a", LOG, 51).get();
+    assertThat(otherStore.loadOffset("a", LOG).get()).hasValue(51);
+  }
+
   @Test
   void fencesAReaderAfterASaveWithoutAGeneration() throws Exception {
     otherStore.saveOffset("a", LOG, 9).get();
@@ -415,15 +432,17 @@ class CheckpointStoreTest {
   }
 
   @Test
-  void listsPositionAfterLostEntryAsChanged() throws Exception {
+  void listsPositionAfterLostEntryAsUnverifiable() throws Exception {
     server.changeCluster(fake -> fake.createTopic("single", 1));
     var singleLogStore = new CheckpointStore(client, "single");
     singleLogStore.saveOffset("reader", LOG, 5).get();
     server.changeCluster(fake -> fake.getLog(LOG.topic(), LOG.index()).lostOffset = 4);
 
-    assertThat(singleLogStore.listStatuses().get().values())
-        .extracting(CheckpointStatus::hasHistoryChanged)
-        .containsExactly(true);
+    CheckpointStatus status =
+        singleLogStore.listStatuses().get().get(new CheckpointId("reader", LOG));
+
+    assertThat(status.isUnverifiable()).isTrue();
+    assertThat(status.hasHistoryChanged()).isFalse();
   }
 
   @ParameterizedTest

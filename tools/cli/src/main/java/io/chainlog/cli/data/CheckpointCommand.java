@@ -33,12 +33,12 @@ public final class CheckpointCommand {
     OK,
     /** Entries that the reader has not confirmed were trimmed. */
     OVERTAKEN,
-    /** The log has lost the entry that the reader confirmed last. */
+    /** The log has replaced the entry that the reader confirmed last, or ends before it. */
     HISTORY_CHANGED,
     /** The checkpoint's newest value was given up. */
     LOST,
     /**
-     * The reader is refused, because the log cannot compare the trimmed entry that it confirmed
+     * The reader is refused, because the log cannot compare the trimmed or lost entry that it confirmed
      * last.
      */
     UNVERIFIABLE
