@@ -3,7 +3,6 @@ package io.chainlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.RecordBatch;
-import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.util.HashMap;
 import org.junit.jupiter.api.Test;
@@ -47,7 +46,6 @@ final class DiskSpaceTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "free-space-query", message = "the disk counts as full")
   void reportsNoFullDiskWhileTheFreeSpaceQueryFails() {
     fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + 3 * RESERVED_BYTES);
     fixture.runFor(5000);
@@ -81,7 +79,6 @@ final class DiskSpaceTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "free-space-query", message = "the disk counts as full")
   void keepsTheReserveWhileTheFreeSpaceQueryFails() {
     fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + 3 * RESERVED_BYTES);
     fixture.runFor(5000);
@@ -95,6 +92,36 @@ final class DiskSpaceTest {
     }
 
     assertThat(fixture.store.isDiskFull()).as("the disk counts as full").isTrue();
+  }
+
+  @Test
+  void countsDeletedFilesOfAnEarlierProcessWhileTheFreeSpaceQueryFails() {
+    fixture.appendUpTo(fixture.store.openLog(0), ENTRY_COUNT);
+    fixture.store.openLog(0).commitTo(ENTRY_COUNT);
+    fixture.runFor(60_000);
+    fixture.restartProcess();
+    fixture.failingMethodName = "getFreeBytes";
+    long freeBytes = fixture.store.getFreeDiskBytes();
+
+    fixture.store.openLog(0).trimTo(ENTRY_COUNT);
+    fixture.runFor(60_000);
+    long estimatedBytes = fixture.store.getFreeDiskBytes();
+    fixture.failingMethodName = "";
+    fixture.runFor(5000);
+
+    assertThat(estimatedBytes).isGreaterThan(freeBytes).isEqualTo(fixture.store.getFreeDiskBytes());
+  }
+
+  @Test
+  void reportsFullDiskAfterAFailedWriteWhileTheFreeSpaceQueryFails() {
+    fixture.runFor(5000);
+    fixture.failingMethodName = "getFreeBytes";
+    fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
+
+    fixture.store.openLog(0).appendBatch(RecordBatch.createMarker(1, 0));
+    fixture.runFor(5000);
+
+    assertThat(fixture.store.isDiskFull()).isTrue();
   }
 
   @Test

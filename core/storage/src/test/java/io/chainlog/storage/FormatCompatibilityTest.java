@@ -13,6 +13,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every later release must open the directories of earlier formats whole. Never regenerate them.
@@ -109,6 +111,51 @@ final class FormatCompatibilityTest {
       assertThat(log.getTrimmedTimestampMs()).isEqualTo(10 * (log.getStartOffset() - 1));
       assertThat(log.hasDamagedSuffix()).isFalse();
     }
+  }
+
+  @Test
+  void opensVersion1DirectoryWithoutFreeSpace() {
+    fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
+    fixture.restartProcess();
+    fixture.runFor(60_000);
+
+    assertThat(fixture.store.isDiskFull()).isTrue();
+    assertVersion1Content();
+
+    fixture.disk.setCapacityBytes(1L << 40);
+    fixture.runUntil(() -> fixture.listFiles(".clients").isEmpty());
+    assertVersion1Content();
+  }
+
+  /** The free bytes suffice for no copy of the converted ids, or for one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4096})
+  void survivesPowerLossAtEachOperationOfADeferredMigration(int freeBytes) throws IOException {
+    boolean isMigrated = false;
+    for (int operationCount = 0; !isMigrated; operationCount++) {
+      assertThat(operationCount).isLessThan(300);
+      loadDirectory(FIXTURE_DIRECTORY);
+      fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + freeBytes);
+      fixture.restartProcess();
+      fixture.runFor(200);
+      fixture.disk.setCapacityBytes(1L << 40);
+
+      fixture.runOperations(operationCount);
+      isMigrated = fixture.listFiles(".clients").isEmpty();
+      fixture.losePowerAndRestart();
+
+      assertVersion1Content();
+    }
+  }
+
+  private void assertVersion1Content() {
+    LogStore log = fixture.store.openLog(1);
+    assertThat(log.hasDeduplicationState()).isTrue();
+    assertThat(log.hasDamagedSuffix()).isFalse();
+    assertThat(fixture.readFrom(log, 3)).hasSize(29);
+    assertThat(fixture.findRequest(log, "c", 4)).isEqualTo(new LookupResult.Expired());
+    assertThat(fixture.findHighestRequestId(log, "c")).hasValue(60);
+    assertThat(fixture.failures).isEmpty();
   }
 
   @Test

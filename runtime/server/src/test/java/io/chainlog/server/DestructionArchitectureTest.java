@@ -31,13 +31,13 @@ final class DestructionArchitectureTest {
         .containsOnly("DataDestroyer");
   }
 
-  /** The stream writer only extends its file, and the reserve has no content. */
+  /** The stream writer only extends its file, the reserve has no content, and the others forward. */
   @Test
   void onlyFileDeleterRemovesStoreFiles() {
     assertThat(listCallers(target -> isDirectoryMethod(target, "deleteFile")))
-        .containsOnly("FileDeleter", "ForwardingDirectory");
+        .containsOnly("FileDeleter", "ForwardingDirectory", "SpaceEstimatingDirectory");
     assertThat(listCallers(target -> isDirectoryMethod(target, "resizeFile")))
-        .containsOnly("FileDeleter", "ForwardingDirectory", "FileWrite", "ReservedSpaceDirectory");
+        .containsOnly("FileDeleter", "ForwardingDirectory", "SpaceEstimatingDirectory", "FileWrite", "ReservedSpaceDirectory");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.chainlog.storage.dedup;
 import io.chainlog.storage.dedup.ClientKey.Kind;
 import io.chainlog.storage.format.MirroredFileReader;
 import io.chainlog.storage.format.StoreFile;
+import io.chainlog.storage.io.DiskFullException;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,12 +21,15 @@ public final class ClientFileMigration {
   private static final int MAX_RANGES_PER_RUN = 1 << 16;
 
   private final StorageDirectory directory;
+  private final StorageDirectory fallbackDirectory;
   private final Supplier<StoreFile> runFileAllocator;
   private final List<IdRange> ranges = new ArrayList<>();
   private final List<ClientRun> runs = new ArrayList<>();
 
-  public ClientFileMigration(StorageDirectory directory, Supplier<StoreFile> runFileAllocator) {
+  /** {@code fallbackDirectory} takes the runs for which {@code directory} has no space. */
+  public ClientFileMigration(StorageDirectory directory, StorageDirectory fallbackDirectory, Supplier<StoreFile> runFileAllocator) {
     this.directory = directory;
+    this.fallbackDirectory = fallbackDirectory;
     this.runFileAllocator = runFileAllocator;
   }
 
@@ -74,7 +78,11 @@ public final class ClientFileMigration {
   private void writeRun() throws IOException {
     Collections.sort(ranges);
     var writer = new ClientRunWriter(runFileAllocator.get(), () -> IdRange.openSource(ranges));
-    writer.writeRun(directory);
+    try {
+      writer.writeRun(directory);
+    } catch (DiskFullException _) {
+      writer.writeRun(fallbackDirectory);
+    }
     runs.add(writer.getRun());
     ranges.clear();
   }

@@ -56,17 +56,9 @@ final class DiskSpace {
   void startMeasurement() {
     if (!measuring) {
       measuring = true;
-      long estimatedBytes = freeBytes;
       tasks.runTask(
           StorageExecutor.TaskQueue.READER,
-          () -> {
-            try {
-              return directory.getFreeBytes();
-            } catch (IOException _) {
-              // The next tick measures again, and a write reports a full disk by itself.
-              return estimatedBytes;
-            }
-          },
+          directory::getFreeBytes,
           byteCount -> {
             measuring = false;
             freeBytes = byteCount;

@@ -37,15 +37,18 @@ final class Recovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
 
   private final ReadRetryDirectory directory;
+  private final StorageDirectory fallbackDirectory;
   private final Set<String> fileNames;
   private final List<StoreFile> files;
 
   /** See {@link DivergedCheckpoints#findSupersededFiles}. */
   private final Set<StoreFile> supersededFiles = new HashSet<>();
 
-  Recovery(ReadRetryDirectory directory) throws IOException {
+  /** {@code fallbackDirectory} takes the converted files for which the disk has no space. */
+  Recovery(ReadRetryDirectory directory, StorageDirectory fallbackDirectory) throws IOException {
     List<String> names = directory.listFiles();
     this.directory = directory;
+    this.fallbackDirectory = fallbackDirectory;
     this.fileNames = new HashSet<>(names);
     this.files = names.stream().map(StoreFile::parseName).filter(Objects::nonNull).toList();
   }
@@ -197,7 +200,7 @@ final class Recovery {
 
   /** The new runs take unused file numbers, and the first checkpoint replaces the old files. */
   private void migrateClientFiles(StoreState state) throws IOException {
-    var migration = new ClientFileMigration(directory, () -> state.allocateFile(Kind.CLIENT_RUN));
+    var migration = new ClientFileMigration(directory, fallbackDirectory, () -> state.allocateFile(Kind.CLIENT_RUN));
     for (StoreFile file : state.version1ClientFiles) {
       try {
         migration.convertFile(file);

@@ -10,8 +10,10 @@ import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.io.ReadRetryDirectory;
 import io.chainlog.storage.io.ReservedSpaceDirectory;
+import io.chainlog.storage.io.SpaceEstimatingDirectory;
 import io.chainlog.storage.io.StorageDirectory;
 import io.chainlog.storage.io.StorageExecutor;
+import io.chainlog.storage.memory.WriteBackDirectory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -65,11 +67,12 @@ public final class SharedFileStore implements NodeStore {
     this.nodeId = nodeId;
     var reservedSpace =
         new ReservedSpaceDirectory(
-            directory, Math.max(1, options.reservedDiskBytes() / RESERVE_STEP_COUNT));
-    this.directory = new ReadRetryDirectory(reservedSpace, scheduler::getMonotonicNanos);
+            new SpaceEstimatingDirectory(directory), Math.max(1, options.reservedDiskBytes() / RESERVE_STEP_COUNT));
+    var writeBack = new WriteBackDirectory(reservedSpace, options.clientCacheBytes());
+    this.directory = new ReadRetryDirectory(writeBack, scheduler::getMonotonicNanos);
     var tasks = new TaskRunner(executor, scheduler, cause -> getListener().handleFailure(cause));
     this.runtime = new StoreRuntime(this.directory, tasks, scheduler, options);
-    this.state = new Recovery(this.directory).recoverState(nodeId, random);
+    this.state = new Recovery(this.directory, writeBack.getBuffer()).recoverState(nodeId, random);
     this.directory.setTimeoutNanos(runtime.getCheckpointDelayNanos());
     state.clients.setCacheBytes(options.clientCacheBytes());
     this.tickTimer = new ReplaceableTimer(scheduler, this::handleTick);

@@ -84,6 +84,10 @@ public final class MemoryDirectory implements StorageDirectory {
     this.readFault = readFault;
   }
 
+  synchronized boolean hasFile(String name) {
+    return files.containsKey(name);
+  }
+
   public synchronized long getUsedBytes() {
     long usedBytes = 0;
     for (MemoryFile file : files.values()) {

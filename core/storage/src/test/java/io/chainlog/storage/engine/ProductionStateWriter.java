@@ -90,7 +90,7 @@ public final class ProductionStateWriter {
   public static void writeStore(String nodeId, StorageDirectory directory, Shape shape)
       throws IOException {
     StoreState state =
-        new Recovery(new ReadRetryDirectory(directory, System::nanoTime))
+        new Recovery(new ReadRetryDirectory(directory, System::nanoTime), directory)
             .recoverState(nodeId, new Random());
     StorageOptions options = StorageOptions.DEFAULT;
     state.clients.setCacheBytes(options.clientCacheBytes());
