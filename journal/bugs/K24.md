@@ -14,6 +14,7 @@ P1 keeps the plain entry at its offset, and P3 allows no gap after it, so every 
 | Move the entry | Tried in 8bcfdcaf and reverted: a copy cannot keep the offset or the ids, which breaks P1. |
 | Replace the obsolete values after it by gaps | It breaks P3, and a reader of the plain entries would get `OFFSET_LOST` although no operator gave anything up. With gaps from `accept-data-loss` in a topic of one log, `checkpoint list` of 1.0.0 failed on real processes. |
 | Store the registers in another log | Released clients compute the log from the client id, so they would load former values. |
+| Trim the entry | It breaks P1: only retention or an operator's trim may remove an entry, and this topic has neither. |
 | Refuse further saves | It stops the readers. |
 
 ## Why the index grows

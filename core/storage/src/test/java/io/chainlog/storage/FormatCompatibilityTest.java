@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -146,6 +147,19 @@ final class FormatCompatibilityTest {
 
       assertVersion1Content();
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "t22-6", message = "the durable epoch")
+  void startsNewEpochOfVersion1DirectoryWithoutFreeSpace() {
+    fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
+    fixture.restartProcess();
+    LogStore log = fixture.store.openLog(1);
+
+    log.appendBatch(RecordBatch.createMarker(3, log.getEndOffset()));
+    fixture.runFor(5000);
+
+    assertThat(log.getDurablePosition().epoch()).as("the durable epoch").isEqualTo(3);
   }
 
   private void assertVersion1Content() {
