@@ -13,6 +13,7 @@ import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.security.SecurityContext;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.function.LongSupplier;
 
 /** A node's HTTP port: the data API, the status page, health and metrics. */
 public final class NodeHttpServer implements AutoCloseable {
@@ -28,9 +29,9 @@ public final class NodeHttpServer implements AutoCloseable {
    * {@code clientAddress} is the node's own, through which requests find the rest of the cluster.
    */
   public static NodeHttpServer startServer(
-      ListenAddress address, HostPort clientAddress, SecurityContext security, ProcessProbe probe)
+      ListenAddress address, HostPort clientAddress, SecurityContext security, LongSupplier clusterIdSupplier, ProcessProbe probe)
       throws IOException {
-    var gateway = new ClientGateway(clientAddress.toString(), security);
+    var gateway = new ClientGateway(clientAddress.toString(), security, clusterIdSupplier);
     var routes = new ArrayList<Route>();
     routes.addAll(new AppendEndpoints(gateway).createRoutes());
     routes.addAll(new ReadEndpoints(gateway).createRoutes());

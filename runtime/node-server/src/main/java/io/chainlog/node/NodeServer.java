@@ -186,7 +186,7 @@ public final class NodeServer implements AutoCloseable {
     resources.push(coreLoop);
     int replicaCount = store.getLogs().size();
     var checkpointGateway =
-        new ClientGateway(config.clientAddress().advertised().toString(), security);
+        new ClientGateway(config.clientAddress().advertised().toString(), security, runtime.clusterId()::get);
     resources.push(checkpointGateway);
     var compactor =
         new CheckpointCompactor(
@@ -197,7 +197,7 @@ public final class NodeServer implements AutoCloseable {
     var metricSources = new ArrayList<Consumer<MetricSet>>(List.of(compactor::addMetrics));
     KafkaConfig kafka = config.kafka();
     if (kafka != null) {
-      var clients = new ClientGateway(config.clientAddress().advertised().toString(), security);
+      var clients = new ClientGateway(config.clientAddress().advertised().toString(), security, runtime.clusterId()::get);
       resources.push(clients);
       var gateway =
           new KafkaGateway(
@@ -222,7 +222,7 @@ public final class NodeServer implements AutoCloseable {
               List.copyOf(metricSources));
       resources.push(
           NodeHttpServer.startServer(
-              httpAddress, config.clientAddress().advertised(), security, probe));
+              httpAddress, config.clientAddress().advertised(), security, runtime.clusterId()::get, probe));
     }
 
     resources.push(compactor);

@@ -2,11 +2,13 @@ package io.chainlog.http.api;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ClientOptions;
+import io.chainlog.client.ClientRuntime;
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.transport.security.SecurityContext;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,29 +23,37 @@ public final class ClientGateway implements AutoCloseable {
   private static final long SUBSCRIPTION_BYTES =
       MemoryBudget.getProcessBudget().getBytes(MemoryBudget.Part.HTTP) / 2;
 
+  private record Session(ClientRuntime runtime, ChainlogClient client, String token) {}
+
   private final String nodeAddress;
   private final SecurityContext security;
-  private @Nullable ChainlogClient client;
-  private String clientToken = "";
+  private final LongSupplier clusterIdSupplier;
+  private @Nullable Session session;
 
-  public ClientGateway(String nodeAddress, SecurityContext security) {
+  /** {@code clusterIdSupplier} returns the node's cluster id, or 0 before it has joined. */
+  public ClientGateway(String nodeAddress, SecurityContext security, LongSupplier clusterIdSupplier) {
     this.nodeAddress = nodeAddress;
     this.security = security;
+    this.clusterIdSupplier = clusterIdSupplier;
   }
 
-  /** Returns the client. It is replaced when the security files change. */
+  /** Returns the client. It is replaced when the security files change, or when an adoption changes the cluster id of an empty node. */
   public synchronized ChainlogClient getClient() {
     String token = security.getMemberToken();
-    if (client != null && token.equals(clientToken)) {
-      return client;
-    }
-    if (client != null) {
+    long clusterId = clusterIdSupplier.getAsLong();
+    if (session != null) {
+      long boundClusterId = session.runtime().getClusterId();
+      if (token.equals(session.token())
+          && (clusterId == 0 || boundClusterId == 0 || clusterId == boundClusterId)) {
+        return session.client();
+      }
       CompletableFuture.delayedExecutor(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-          .execute(client::close);
+          .execute(session.runtime()::close);
     }
     ClientOptions options =
         ClientOptions.builder(nodeAddress)
             .setThreadCount(1)
+            .setClusterId(clusterId)
             .setCredential(token)
             .setTrustedAuthorities(security.findTrustedAuthorities())
             .setAppendTimeout(TIMEOUT)
@@ -51,15 +61,15 @@ public final class ClientGateway implements AutoCloseable {
             .setBlockWhenFull(false)
             .setTotalSubscriptionBytes(SUBSCRIPTION_BYTES)
             .build();
-    client = ChainlogClient.connect(options, "http-gateway");
-    clientToken = token;
-    return client;
+    ClientRuntime runtime = ClientRuntime.start(options);
+    session = new Session(runtime, runtime.createClient("http-gateway"), token);
+    return session.client();
   }
 
   @Override
   public synchronized void close() {
-    if (client != null) {
-      client.closeImmediately();
+    if (session != null) {
+      session.runtime().closeImmediately();
     }
   }
 }
