@@ -14,5 +14,7 @@
 
 ## Disk queue
 
-- **Rejected, not built:** `identity` could be changed in place. The queue would then have to send without a stored binding, and after a restart could send the same events to a re-created topic. Or it would wait in silence, which is worse than the error.
-- **Test:** `DiskQueueTest.opensFormat1WhileItsConversionCannotBeWritten`, an expected failure.
+- **Fix:** If `identity` cannot be replaced, its one differing byte is overwritten. A binding that cannot be written to `topics` becomes the name of an empty file (`BindingMarkers`), which is created or renamed atomically and synced before an event is sent. A torn record that cannot be saved stays in its segment, and delays no event.
+- **Test:** `DiskQueueTest.opensFormat1WhileItsConversionCannotBeWritten`, `FullDiskTest.bindsTopicWithoutWritingData` and `sendsEventsOfSegmentWhoseTornRecordCannotBeSaved`. Seen to fail without the fix.
+- **Rerun:** All 4,061 events arrive from a full tmpfs of 4 MiB, and all 12,181 from one of 12 MiB, which then accepts new events.
+- **Limit:** On 4 MiB, the only segment has a torn record, so it stays until a block is free, and `waitUntilSent` reports the full disk. A full [copy-on-write file system](queue-copy-on-write.md) refuses the overwrite.
