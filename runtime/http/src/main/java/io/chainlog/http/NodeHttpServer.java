@@ -29,7 +29,11 @@ public final class NodeHttpServer implements AutoCloseable {
    * {@code clientAddress} is the node's own, through which requests find the rest of the cluster.
    */
   public static NodeHttpServer startServer(
-      ListenAddress address, HostPort clientAddress, SecurityContext security, LongSupplier clusterIdSupplier, ProcessProbe probe)
+      ListenAddress address,
+      HostPort clientAddress,
+      SecurityContext security,
+      LongSupplier clusterIdSupplier,
+      ProcessProbe probe)
       throws IOException {
     var gateway = new ClientGateway(clientAddress.toString(), security, clusterIdSupplier);
     var routes = new ArrayList<Route>();

@@ -186,7 +186,8 @@ public final class NodeServer implements AutoCloseable {
     resources.push(coreLoop);
     int replicaCount = store.getLogs().size();
     var checkpointGateway =
-        new ClientGateway(config.clientAddress().advertised().toString(), security, runtime.clusterId()::get);
+        new ClientGateway(
+            config.clientAddress().advertised().toString(), security, runtime.clusterId()::get);
     resources.push(checkpointGateway);
     var compactor =
         new CheckpointCompactor(
@@ -197,7 +198,9 @@ public final class NodeServer implements AutoCloseable {
     var metricSources = new ArrayList<Consumer<MetricSet>>(List.of(compactor::addMetrics));
     KafkaConfig kafka = config.kafka();
     if (kafka != null) {
-      var clients = new ClientGateway(config.clientAddress().advertised().toString(), security, runtime.clusterId()::get);
+      var clients =
+          new ClientGateway(
+              config.clientAddress().advertised().toString(), security, runtime.clusterId()::get);
       resources.push(clients);
       var gateway =
           new KafkaGateway(
@@ -222,7 +225,11 @@ public final class NodeServer implements AutoCloseable {
               List.copyOf(metricSources));
       resources.push(
           NodeHttpServer.startServer(
-              httpAddress, config.clientAddress().advertised(), security, runtime.clusterId()::get, probe));
+              httpAddress,
+              config.clientAddress().advertised(),
+              security,
+              runtime.clusterId()::get,
+              probe));
     }
 
     resources.push(compactor);

@@ -31,13 +31,20 @@ final class DestructionArchitectureTest {
         .containsOnly("DataDestroyer");
   }
 
-  /** The stream writer only extends its file, the reserve has no content, and the others forward. */
+  /**
+   * The stream writer only extends its file, the reserve has no content, and the others forward.
+   */
   @Test
   void onlyFileDeleterRemovesStoreFiles() {
     assertThat(listCallers(target -> isDirectoryMethod(target, "deleteFile")))
         .containsOnly("FileDeleter", "ForwardingDirectory", "SpaceEstimatingDirectory");
     assertThat(listCallers(target -> isDirectoryMethod(target, "resizeFile")))
-        .containsOnly("FileDeleter", "ForwardingDirectory", "SpaceEstimatingDirectory", "FileWrite", "ReservedSpaceDirectory");
+        .containsOnly(
+            "FileDeleter",
+            "ForwardingDirectory",
+            "SpaceEstimatingDirectory",
+            "FileWrite",
+            "ReservedSpaceDirectory");
   }
 
   @Test

@@ -8,11 +8,13 @@ import java.util.OptionalLong;
  *
  * @param nextOffset the first offset that the reader has not confirmed; empty if it never saved
  *     one, or if {@code isLost}
- * @param hasHistoryChanged whether the log has another entry than the one that the reader confirmed last, or ends before it
+ * @param hasHistoryChanged whether the log has another entry than the one that the reader confirmed
+ *     last, or ends before it
  * @param isLost whether the checkpoint's newest value was given up, so that loads fail until a
  *     reset
- * @param isUnverifiable whether the entry that the reader confirmed last was given up, or trimmed with its
- *     fingerprint, so that a subscription fails with {@code OFFSET_LOST} or {@code OFFSET_TRIMMED}
+ * @param isUnverifiable whether the entry that the reader confirmed last was given up, or trimmed
+ *     with its fingerprint, so that a subscription fails with {@code OFFSET_LOST} or {@code
+ *     OFFSET_TRIMMED}
  */
 public record CheckpointStatus(
     OptionalLong nextOffset,

@@ -27,7 +27,10 @@ public final class ClientFileMigration {
   private final List<ClientRun> runs = new ArrayList<>();
 
   /** {@code fallbackDirectory} takes the runs for which {@code directory} has no space. */
-  public ClientFileMigration(StorageDirectory directory, StorageDirectory fallbackDirectory, Supplier<StoreFile> runFileAllocator) {
+  public ClientFileMigration(
+      StorageDirectory directory,
+      StorageDirectory fallbackDirectory,
+      Supplier<StoreFile> runFileAllocator) {
     this.directory = directory;
     this.fallbackDirectory = fallbackDirectory;
     this.runFileAllocator = runFileAllocator;

@@ -200,7 +200,9 @@ final class Recovery {
 
   /** The new runs take unused file numbers, and the first checkpoint replaces the old files. */
   private void migrateClientFiles(StoreState state) throws IOException {
-    var migration = new ClientFileMigration(directory, fallbackDirectory, () -> state.allocateFile(Kind.CLIENT_RUN));
+    var migration =
+        new ClientFileMigration(
+            directory, fallbackDirectory, () -> state.allocateFile(Kind.CLIENT_RUN));
     for (StoreFile file : state.version1ClientFiles) {
       try {
         migration.convertFile(file);

@@ -67,7 +67,8 @@ public final class SharedFileStore implements NodeStore {
     this.nodeId = nodeId;
     var reservedSpace =
         new ReservedSpaceDirectory(
-            new SpaceEstimatingDirectory(directory), Math.max(1, options.reservedDiskBytes() / RESERVE_STEP_COUNT));
+            new SpaceEstimatingDirectory(directory),
+            Math.max(1, options.reservedDiskBytes() / RESERVE_STEP_COUNT));
     var writeBack = new WriteBackDirectory(reservedSpace, options.clientCacheBytes());
     this.directory = new ReadRetryDirectory(writeBack, scheduler::getMonotonicNanos);
     var tasks = new TaskRunner(executor, scheduler, cause -> getListener().handleFailure(cause));

@@ -55,7 +55,9 @@ public final class WriteBackDirectory extends ForwardingDirectory {
     selectDirectory(name).readRanges(name, ranges);
   }
 
-  /** Until the first checkpoint is durable, only its task calls this, so write-backs never overlap. */
+  /**
+   * Until the first checkpoint is durable, only its task calls this, so write-backs never overlap.
+   */
   @Override
   public void syncDirectory() throws IOException {
     List<String> names = buffer.listFiles();

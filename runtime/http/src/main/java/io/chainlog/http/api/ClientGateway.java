@@ -31,13 +31,17 @@ public final class ClientGateway implements AutoCloseable {
   private @Nullable Session session;
 
   /** {@code clusterIdSupplier} returns the node's cluster id, or 0 before it has joined. */
-  public ClientGateway(String nodeAddress, SecurityContext security, LongSupplier clusterIdSupplier) {
+  public ClientGateway(
+      String nodeAddress, SecurityContext security, LongSupplier clusterIdSupplier) {
     this.nodeAddress = nodeAddress;
     this.security = security;
     this.clusterIdSupplier = clusterIdSupplier;
   }
 
-  /** Returns the client. It is replaced when the security files change, or when an adoption changes the cluster id of an empty node. */
+  /**
+   * Returns the client. It is replaced when the security files change, or when an adoption changes
+   * the cluster id of an empty node.
+   */
   public synchronized ChainlogClient getClient() {
     String token = security.getMemberToken();
     long clusterId = clusterIdSupplier.getAsLong();

@@ -38,8 +38,8 @@ public final class CheckpointCommand {
     /** The checkpoint's newest value was given up. */
     LOST,
     /**
-     * The reader is refused, because the log cannot compare the trimmed or lost entry that it confirmed
-     * last.
+     * The reader is refused, because the log cannot compare the trimmed or lost entry that it
+     * confirmed last.
      */
     UNVERIFIABLE
   }
