@@ -7,10 +7,25 @@
 - **Fix:** The command refuses, and status does not advise it, while the replica holds committed offsets that no other running replica
   has and nobody has given up. The exception is a log with no other replica left, which can resume only on an empty node. A listed
   process with another directory no longer withdraws the order.
-- **Not changed:** The replica stays `DIVERGED`. The start of its term is in a deleted file, and that comparison tells restored copies
-  with equal epochs apart.
 - **Test:** `RecoveryTest.keepsDivergedReplicaWhileNoOtherHasItsCommittedOffsets` and
   `deletesDivergedReplicaWhileFormerProcessOfItsNodeIsListed` failed without the fix.
 - **Rerun:** Its script passed in one run. With `--waiting` the log waits for the deletion, and the script passed with that command
   added after the copy.
 - **Cost:** The deletion waits for the copy, or for a member that is down.
+
+## The false verdict
+
+- **Cause:** The alignment compares the starts of terms. A rebuild puts its first surviving epoch at offset 0, and starts a term at
+  each marker whose predecessor is lost. If only the last term was exact, the replica joined and kept the inexact earlier ones.
+- **Fix:** A rebuilt follower first fetches the history of its source. If each of its epochs up to its commit offset lies in a term of
+  that history, with all held entries, it adopts those terms and waits for a checkpoint. The unchanged alignment then decides. The
+  source also compares the checksum of the follower's last committed batch, which reveals an epoch that two histories have issued.
+  If the source lacks that batch, the epochs alone decide, as they do for a copy.
+- **Test:** `RebuildScenarioTest` failed without the fix, and its first test passed on 600 seeds with it. `HistoryRepairTest` has the
+  histories that must not be adopted.
+- **Rerun:** With `--waiting`, the script failed before the fix. It passed after it, with and without that option.
+- **Cost:** A round trip and a checkpoint before a rebuilt replica follows. A source of an earlier release does not answer, so the
+  replica waits for that node's upgrade.
+- **Not changed:** If `accept-data-loss` makes the rebuilt replica head, a holder with the exact history may be `DIVERGED`. It cannot
+  adopt the inexact one, which does not contain its older batches, and nothing marks that history as inexact later. A rebuilt replica also stays
+  `DIVERGED` if no surviving record proves the epoch of its last commit, or if a gap spans a lost marker. Both refusals delete nothing.

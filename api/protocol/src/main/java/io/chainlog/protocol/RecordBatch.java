@@ -169,6 +169,10 @@ public final class RecordBatch {
     return BigEndian.getInt(bytes, 8) == GAP_FORMAT_VERSION;
   }
 
+  public int getChecksum() {
+    return BigEndian.getInt(bytes, 4);
+  }
+
   public long getEpoch() {
     return BigEndian.getLong(bytes, 16);
   }
@@ -202,7 +206,7 @@ public final class RecordBatch {
 
   @Override
   public int hashCode() {
-    return BigEndian.getInt(bytes, 4);
+    return getChecksum();
   }
 
   @Override

@@ -54,6 +54,31 @@ public sealed interface PeerMessage {
       long lastTimestampMs)
       implements PeerMessage {}
 
+  /**
+   * From a rebuilt replica, before its {@link Follow}: asks for the markers after {@code
+   * afterEpoch}.
+   *
+   * @param batchOffset the last committed offset that the sender holds, or {@link #NO_OFFSET}
+   * @param batchChecksum that of the batch with this offset
+   */
+  @Tag(22)
+  record HistoryQuery(int logId, long epoch, long afterEpoch, long batchOffset, int batchChecksum)
+      implements PeerMessage {}
+
+  /**
+   * Answers a {@link HistoryQuery} with one page of markers.
+   *
+   * @param hasConflictingBatch whether the sender holds another batch at the query's offset
+   */
+  @Tag(23)
+  record HistoryReply(
+      int logId,
+      long epoch,
+      long afterEpoch,
+      List<EpochHistory.Marker> markers,
+      boolean hasConflictingBatch)
+      implements PeerMessage {}
+
   /** From a learner that has moved to another source. */
   @Tag(16)
   record Unfollow(int logId, long epoch) implements PeerMessage {}

@@ -3,6 +3,7 @@ package io.chainlog.storage;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.TrimBoundary;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.destruction.Destructive;
@@ -131,6 +132,13 @@ public interface LogStore extends RequestIndex {
   /** Returns the sorted, disjoint ranges that hold gaps for an accepted loss. */
   List<OffsetRange> getGapRanges();
 
+  /** Returns the offsets below {@code toOffset} that are neither trimmed, missing nor gaps. */
+  default List<OffsetRange> listEntryRanges(long toOffset) {
+    return OffsetRanges.subtractRanges(
+        OffsetRanges.createRanges(getStartOffset(), toOffset),
+        OffsetRanges.mergeRanges(getMissingRanges(), getGapRanges()));
+  }
+
   /**
    * Stores consecutive committed batches, outside the ordered stream. Those that are not missing
    * are ignored. The callback runs once the rest are readable and no longer missing; after a crash
@@ -152,6 +160,15 @@ public interface LogStore extends RequestIndex {
    * {@link #clearDamagedSuffix} has not been called since.
    */
   boolean isRebuilt();
+
+  /**
+   * Replaces the history of a rebuilt log. {@code history} must have the same last epoch, and
+   * contain every held batch.
+   */
+  void replaceEpochHistory(EpochHistory history);
+
+  /** Returns whether a checkpoint has stored the last {@link #replaceEpochHistory}. */
+  boolean isEpochHistoryDurable();
 
   /** Returns whether a missing range may be in a file that is unreadable or damaged. */
   boolean hasSuspectFiles();

@@ -29,6 +29,7 @@ final class StreamReceiver {
   private final long epoch;
   private final NodeIdentity source;
   private final boolean learner;
+  private final HistoryImporter historyImporter;
 
   /** Until the log is aligned: the source has none of this log's terms that start after it. */
   private LogPosition searchLimit;
@@ -55,6 +56,7 @@ final class StreamReceiver {
     this.epoch = epoch;
     this.source = source;
     this.learner = learner;
+    this.historyImporter = new HistoryImporter(log, services.messenger(), epoch, source);
     this.searchLimit = log.getEndPosition();
   }
 
@@ -86,6 +88,10 @@ final class StreamReceiver {
 
   void requestStream() {
     lastRequestNanos = services.scheduler().getMonotonicNanos();
+    if (!historyImporter.isComplete()) {
+      historyImporter.requestMarkers();
+      return;
+    }
     services
         .messenger()
         .sendMessage(
@@ -119,6 +125,7 @@ final class StreamReceiver {
       return;
     }
     switch (message) {
+      case PeerMessage.HistoryReply reply when !aligned -> importHistory(reply);
       case PeerMessage.FollowReply reply when !aligned -> alignLog(reply);
       case PeerMessage.Replicate replicate when aligned -> appendRecord(replicate);
       case PeerMessage.Skip skip when aligned -> skipEntries(skip);
@@ -140,8 +147,16 @@ final class StreamReceiver {
     return log.getEpochHistory().findTerm(aligned ? endPosition : searchLimit, endPosition);
   }
 
+  private void importHistory(PeerMessage.HistoryReply reply) {
+    if (reply.hasConflictingBatch()) {
+      recordDivergence("in the last held batch");
+    } else if (historyImporter.importMarkers(reply)) {
+      requestStream();
+    }
+  }
+
   private void alignLog(PeerMessage.FollowReply reply) {
-    if (!reply.requestedTermStart().equals(findRequestedTerm().start())) {
+    if (!historyImporter.isComplete() || !reply.requestedTermStart().equals(findRequestedTerm().start())) {
       return;
     }
     searchLimit = reply.term().start();
@@ -149,7 +164,7 @@ final class StreamReceiver {
     if (ownTerm.start().equals(searchLimit)) {
       truncateLog(ownTerm.findCommonEnd(reply.term()));
     } else if (ownTerm.end().offset() < log.getCommitOffset()) {
-      recordDivergence(ownTerm.end());
+      recordDivergence("from " + ownTerm.end() + " on");
     }
     if (!diverged && !searchLimit.equals(reply.requestedTermStart())) {
       requestStream();
@@ -166,17 +181,17 @@ final class StreamReceiver {
                 log, epoch, source, new LogPosition(lastEpoch, commonEnd.offset()));
     aligned = alignment == DataDestroyer.Alignment.ALIGNED;
     if (alignment == DataDestroyer.Alignment.DIVERGED) {
-      recordDivergence(commonEnd);
+      recordDivergence("from " + commonEnd + " on");
     }
   }
 
-  private void recordDivergence(LogPosition position) {
+  private void recordDivergence(String location) {
     diverged = true;
     LOGGER.error(
-        "logId={} epoch={}: the head's history differs from {} on, below commitOffset={}; the replica stops",
+        "logId={} epoch={}: the head's history differs {}, below commitOffset={}; the replica stops",
         log.getLogId(),
         epoch,
-        position,
+        location,
         log.getCommitOffset());
   }
 

@@ -87,10 +87,7 @@ public final class CopyConfirmations {
 
   /** A gap is no copy of the entries that this replica still holds at its offsets. */
   private boolean lacksOwnEntry(PeerMessage.RangeReport report) {
-    List<OffsetRange> entryRanges =
-        OffsetRanges.subtractRanges(
-            OffsetRanges.createRanges(log.getStartOffset(), log.getCommitOffset()),
-            OffsetRanges.mergeRanges(log.getMissingRanges(), log.getGapRanges()));
+    List<OffsetRange> entryRanges = log.listEntryRanges(log.getCommitOffset());
     return report.commonOffset() < log.getCommitOffset()
         || !OffsetRanges.intersectRanges(entryRanges, report.gapRanges()).isEmpty();
   }

@@ -17,6 +17,7 @@ import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.Ticks;
 import io.chainlog.replication.append.AppendPipeline;
 import io.chainlog.replication.chain.EpochRole;
+import io.chainlog.replication.chain.HistoryImporter;
 import io.chainlog.replication.chain.LearnerRole;
 import io.chainlog.replication.chain.LeaseGrants;
 import io.chainlog.replication.chain.MemberRole;
@@ -252,6 +253,7 @@ final class Replica {
       case PeerMessage.FetchReply reply -> copier.handleFetchReply(sender, reply);
       case PeerMessage.RequestIdMessage idMessage ->
           parts.getRequestIds().handleMessage(sender, idMessage);
+      case PeerMessage.HistoryQuery query -> handleHistoryQuery(sender, query);
       case PeerMessage.LeaseRelease release -> leaseGrants.releaseLease(sender, release.epoch());
       default -> handleEpochMessage(sender, message);
     }
@@ -439,6 +441,13 @@ final class Replica {
             log.getCommitOffset());
         diverged = true;
       }
+    }
+  }
+
+  private void handleHistoryQuery(NodeIdentity sender, PeerMessage.HistoryQuery query) {
+    if (query.epoch() == getEpoch()
+        && (role instanceof ReferenceRole || log.getEndPosition().epoch() == getEpoch())) {
+      HistoryImporter.answerQuery(log, query, reply -> node.sendMessage(sender, reply));
     }
   }
 

@@ -44,6 +44,7 @@ final class SharedFileLog implements LogStore {
   /** The lowest filled offset that each pending checkpoint makes durable, by sequence number. */
   private final TreeMap<Long, Long> pendingFillOffsets = new TreeMap<>();
 
+  private long historyCheckpointSequence;
   private long retainedOffset = Long.MAX_VALUE;
   private boolean deleted;
 
@@ -261,6 +262,24 @@ final class SharedFileLog implements LogStore {
   @Override
   public boolean isRebuilt() {
     return state.rebuilt;
+  }
+
+  @Override
+  public void replaceEpochHistory(EpochHistory history) {
+    checkChange(
+        state.rebuilt && history.getLastEpoch() == state.history.getLastEpoch(),
+        "replace the epoch history with",
+        history);
+    if (!history.equals(state.history)) {
+      state.history = history;
+      historyCheckpointSequence = services.checkpoints().getNextSequence();
+      services.checkpoints().requestCheckpoint(Priority.NOW);
+    }
+  }
+
+  @Override
+  public boolean isEpochHistoryDurable() {
+    return services.checkpoints().isDurable(historyCheckpointSequence);
   }
 
   @Override

@@ -166,7 +166,9 @@ public final class InvariantChecker {
       quorum.recordDurablePosition(node.getIdentity(), replica.getLogId(), durablePosition);
     }
     observeLastEpoch(cursor);
-    for (; cursor.commitOffset < replica.getCommitOffset(); cursor.commitOffset++) {
+    // A rebuilt history is inexact, so its commits are checked once it has become a member's.
+    long checkedOffset = replica.isRebuilt() ? 0 : replica.getCommitOffset();
+    for (; cursor.commitOffset < checkedOffset; cursor.commitOffset++) {
       if (cursor.commitOffset == cursor.log.getCommitOffset()) {
         commitNextBatch(node, replica, cursor.log);
       }

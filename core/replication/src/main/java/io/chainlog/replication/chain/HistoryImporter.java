@@ -1,0 +1,125 @@
+package io.chainlog.replication.chain;
+
+import io.chainlog.cluster.EpochHistory;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.replication.PeerMessenger;
+import io.chainlog.storage.LogStore;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a rebuilt replica the terms of its stream's source, which the alignment compares. The
+ * rebuilt term starts cannot reveal an epoch that two histories have issued, so the source compares
+ * the replica's last committed batch instead.
+ */
+public final class HistoryImporter {
+  private static final int MAX_MARKERS_PER_REPLY = 1024;
+
+  private final LogStore log;
+  private final PeerMessenger messenger;
+  private final long epoch;
+  private final NodeIdentity source;
+
+  private EpochHistory sourceHistory = EpochHistory.EMPTY;
+  private boolean imported;
+
+  HistoryImporter(LogStore log, PeerMessenger messenger, long epoch, NodeIdentity source) {
+    this.log = log;
+    this.messenger = messenger;
+    this.epoch = epoch;
+    this.source = source;
+    this.imported = !log.isRebuilt();
+  }
+
+  /** Answers from {@code log}, which must have all terms of the epoch's first member. */
+  public static void answerQuery(
+      LogStore log, PeerMessage.HistoryQuery query, Consumer<PeerMessage> replySender) {
+    EpochHistory history = log.getEpochHistory();
+    List<EpochHistory.Marker> markers =
+        Stream.iterate(
+                history.findMarkerAfter(query.afterEpoch()),
+                Objects::nonNull,
+                marker -> history.findMarkerAfter(marker.position().epoch()))
+            .limit(MAX_MARKERS_PER_REPLY)
+            .toList();
+    readHeldBatch(
+        log,
+        query.batchOffset(),
+        batch ->
+            replySender.accept(
+                new PeerMessage.HistoryReply(
+                    query.logId(),
+                    query.epoch(),
+                    query.afterEpoch(),
+                    markers,
+                    batch != null && batch.getChecksum() != query.batchChecksum())));
+  }
+
+  /**
+   * Returns whether the alignment may start. A member loses its rebuilt flag, so a crash must not
+   * restore the former history.
+   */
+  boolean isComplete() {
+    return imported && log.isEpochHistoryDurable();
+  }
+
+  void requestMarkers() {
+    if (imported) {
+      return;
+    }
+    List<OffsetRange> ranges = log.listEntryRanges(log.getCommitOffset());
+    long offset = ranges.isEmpty() ? PeerMessage.NO_OFFSET : ranges.getLast().toOffset() - 1;
+    readHeldBatch(
+        log,
+        offset,
+        batch ->
+            messenger.sendMessage(
+                source,
+                new PeerMessage.HistoryQuery(
+                    log.getLogId(),
+                    epoch,
+                    sourceHistory.getLastEpoch(),
+                    batch == null ? PeerMessage.NO_OFFSET : offset,
+                    batch == null ? 0 : batch.getChecksum())));
+  }
+
+  /** Returns whether {@code reply} has advanced the import. */
+  boolean importMarkers(PeerMessage.HistoryReply reply) {
+    if (imported || reply.afterEpoch() != sourceHistory.getLastEpoch()) {
+      return false;
+    }
+    sourceHistory = sourceHistory.addMarkers(reply.markers());
+    imported = reply.markers().size() < MAX_MARKERS_PER_REPLY;
+    if (imported) {
+      log.replaceEpochHistory(
+          HistoryRepair.repairHistory(
+              log.getEpochHistory(),
+              log.listEntryRanges(log.getEndOffset()),
+              log.getCommitOffset(),
+              log.getEndOffset(),
+              sourceHistory));
+    }
+    return true;
+  }
+
+  /**
+   * Passes null if {@code log} has no entry at {@code offset}. A failed read passes nothing, and
+   * the query is repeated.
+   */
+  private static void readHeldBatch(
+      LogStore log, long offset, Consumer<@Nullable RecordBatch> callback) {
+    if (OffsetRanges.findRange(log.listEntryRanges(log.getEndOffset()), offset) == null) {
+      callback.accept(null);
+    } else {
+      // A rebuilt store lists its gaps only after it has read them.
+      log.readBatches(offset, offset + 1, /* maxBytes= */ 1, batches -> batches.forEach(batch -> callback.accept(batch.isGap() ? null : batch)));
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.EpochHistory;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.simulator.cluster.NodeProcess;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.storage.engine.CheckpointRebuilder;
+import io.chainlog.storage.format.StoreFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Replicas from {@code node rebuild}, whose first markers were in deleted files. */
+class RebuildScenarioTest extends Scenario {
+  @RepeatedTest(SEED_COUNT)
+  void admitsRebuiltReplicaOfTrimmedLogWithTermsOfHead() throws IOException {
+    startChain(3);
+    createTrimmedHistory();
+    for (int count = loop.getRandom().nextInt(5); count > 0; count--) {
+      restartNode(loop.drawElement(getMembers()));
+      appendEntries(loop.getRandom().nextInt(3) * 40);
+      assertRecovery();
+    }
+    SimulatedNode rebuilt = loop.drawElement(getMembers());
+    sendAppend(getMembers().getFirst(), createRequestId());
+    runFor(loop.getRandom().nextInt(4));
+
+    rebuildStore(rebuilt);
+    appendEntries(loop.getRandom().nextInt(3) * 40);
+    waitUntil("the rebuilt replica serves", () -> isListedAs(rebuilt, ChainMember.State.SERVING));
+    appendEntries(1);
+    List<EpochHistory.Marker> expected = listTermStarts(getMembers().getFirst());
+    rebuilt.losePower();
+    rebuilt.startProcess();
+
+    assertThat(listTermStarts(rebuilt)).isEqualTo(expected);
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void refusesRebuiltReplicaWithAnotherBatchInSameEpoch() throws IOException {
+    startChain(3);
+    createTrimmedHistory();
+    SimulatedNode rebuilt = getMembers().getLast();
+    operator.expectDivergence();
+    network.dropMessages(
+        (_, to, message) -> {
+          if (message instanceof PeerMessage.HistoryQuery query) {
+            deliverWithOtherChecksum(rebuilt, cluster.getNode(to).getProcess(), query);
+          }
+          return message instanceof PeerMessage.HistoryQuery;
+        });
+
+    rebuildStore(rebuilt);
+
+    waitUntil("the replica has diverged", () -> operator.listDivergedNodes().contains(rebuilt));
+    assertThat(getMembers()).doesNotContain(rebuilt);
+  }
+
+  private static void deliverWithOtherChecksum(
+      SimulatedNode sender, NodeProcess receiver, PeerMessage.HistoryQuery query) {
+    var changed =
+        new PeerMessage.HistoryQuery(
+            query.logId(),
+            query.epoch(),
+            query.afterEpoch(),
+            query.batchOffset(),
+            query.batchChecksum() + 1);
+    receiver.submitTask(
+        () -> receiver.getCore().handlePeerMessage(sender.getProcess().getIdentity(), changed));
+  }
+
+  private void createTrimmedHistory() {
+    restartNode(nodeA);
+    assertRecovery();
+    appendPastCache();
+    appendPastCache();
+    runFor(2000);
+    operator.sendRequest(new AdminRequest.TrimLog(Operator.TOPIC, 0, 190, false));
+    waitUntil("the head has trimmed", () -> getReplica(nodeB).getStartOffset() == 190);
+    runFor(30_000);
+  }
+
+  private void rebuildStore(SimulatedNode node) throws IOException {
+    long clusterId = node.getProcess().getStore().getClusterId();
+    node.crashProcess();
+    var dataFiles = new ArrayList<StoreFile>();
+    for (String name : node.getDirectory().listFiles()) {
+      StoreFile file = StoreFile.parseName(name);
+      if (file != null && file.isDataFile()) {
+        dataFiles.add(file);
+      } else if (file == null || !file.isClientRun()) {
+        node.getDirectory().deleteFile(name);
+      }
+    }
+    CheckpointRebuilder.rebuildCheckpoint(
+        node.getDirectory(),
+        dataFiles,
+        Set.of(LOG_ID),
+        /* assumesComplete= */ false,
+        new CheckpointRebuilder.Identity(clusterId, loop.getRandom().nextLong(1, Long.MAX_VALUE)),
+        loop.getRandom());
+    node.startProcess();
+  }
+
+  private List<EpochHistory.Marker> listTermStarts(SimulatedNode node) {
+    return getReplica(node).getEpochHistory().listMarkersAfter(0).stream()
+        .filter(marker -> !marker.continuesTerm())
+        .toList();
+  }
+}
