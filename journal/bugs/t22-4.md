@@ -21,8 +21,8 @@
   that history, with all held entries, it adopts those terms and waits for a checkpoint. The unchanged alignment then decides. The
   source also compares the checksum of the follower's last committed batch, which reveals an epoch that two histories have issued.
   If the source lacks that batch, the epochs alone decide, as they do for a copy.
-- **Test:** `RebuildScenarioTest` failed without the fix, and its first test passed on 600 seeds with it. `HistoryRepairTest` has the
-  histories that must not be adopted.
+- **Test:** `RebuildScenarioTest.admitsRebuiltReplicaOfTrimmedLogWithTermsOfHead` failed without the fix, and passed on 600 seeds with it.
+  `refusesRebuiltReplicaWithAnotherBatchInSameEpoch` and `HistoryRepairTest` have the histories that must not be adopted.
 - **Rerun:** With `--waiting`, the script failed before the fix. It passed after it, with and without that option.
 - **Cost:** A round trip and a checkpoint before a rebuilt replica follows. A source of an earlier release does not answer, so the
   replica waits for that node's upgrade.

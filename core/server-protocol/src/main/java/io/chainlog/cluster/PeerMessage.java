@@ -180,8 +180,8 @@ public sealed interface PeerMessage {
    * @param markerEpoch the epoch of the holder's last marker
    * @param gapRanges the offsets whose entries the holder has replaced with gaps
    * @param copying whether the holder is filling {@code missingRanges}
-   * @param contiguousOffset from an active member with complete deduplication state, the end of its
-   *     gap-free, committed and durable prefix; otherwise {@link #NO_OFFSET}
+   * @param contiguousOffset from an active member, the end of its gap-free, committed and durable
+   *     prefix, or 0 while its deduplication state is incomplete; otherwise {@link #NO_OFFSET}
    * @param epochEnds where the epochs after {@code commitPosition} end. The requester may know only
    *     the earlier ones.
    */

@@ -38,17 +38,26 @@ public final class RetentionRules {
         .formatted(topic.name(), topic.name(), topic.retentionMs());
   }
 
-  /** Returns where the head proposes to trim, if it knows the topic's present limits, or 0. */
+  /**
+   * Returns the highest trim offset that a replica proposes under the topic's present limits, or 0.
+   * Each counts only its own entries, so no proposal exceeds that for the whole log.
+   */
   public static long findTrimOffset(ChainView view, long topicVersion) {
     if (view.topic().retentionBytes() == 0 && !view.topic().hasActiveAgeLimit()) {
       return 0;
     }
-    return view.getRegisteredMembers().stream()
-        .filter(member -> view.isHead(member) && member.node().hasTable(topicVersion))
-        .filter(head -> head.hasStatus(view.getEpoch(), ReplicaReport.Status.ACTIVE))
-        .map(head -> Objects.requireNonNull(head.report()))
+    if (view.getRegisteredMembers().stream()
+        .filter(view::isHead)
+        .noneMatch(head -> head.hasStatus(view.getEpoch(), ReplicaReport.Status.ACTIVE))) {
+      return 0;
+    }
+    return view.replicas().values().stream()
+        .filter(replica -> view.isHead(replica) || (replica.node().isLive() && !replica.isDiverged()))
+        .filter(replica -> replica.node().hasTable(topicVersion))
+        .map(replica -> replica.findReport(view.getEpoch()))
+        .filter(Objects::nonNull)
         .mapToLong(report -> Math.min(report.retentionOffset(), report.commitOffset()))
-        .findFirst()
+        .max()
         .orElse(0);
   }
 }

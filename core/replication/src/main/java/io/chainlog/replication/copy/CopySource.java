@@ -42,10 +42,8 @@ public final class CopySource {
 
   public void handleRangeQuery(
       NodeIdentity requester, PeerMessage.RangeQuery query, long epoch, @Nullable EpochRole role) {
-    boolean confirmsCopy =
-        role != null
-            && role.getStatus() == ReplicaReport.Status.ACTIVE
-            && log.hasDeduplicationState();
+    boolean isActive = role != null && role.getStatus() == ReplicaReport.Status.ACTIVE;
+    long contiguousOffset = log.hasDeduplicationState() ? log.getContiguousOffset() : 0;
     messenger.sendMessage(
         requester,
         new PeerMessage.RangeReport(
@@ -60,7 +58,7 @@ public final class CopySource {
             log.getMissingRanges(),
             log.getGapRanges(),
             role != null,
-            confirmsCopy ? log.getContiguousOffset() : PeerMessage.NO_OFFSET,
+            isActive ? contiguousOffset : PeerMessage.NO_OFFSET,
             log.getTrimBoundary(),
             listEpochEnds()));
   }

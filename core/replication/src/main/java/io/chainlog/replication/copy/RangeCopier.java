@@ -42,6 +42,7 @@ public final class RangeCopier {
   private final LogStore log;
   private final BulkPacer pacer;
   private final CopySources sources;
+  private final ReadThroughLog readThroughLog;
   private final GapWriter gapWriter;
   private final RateMeter copiedBytes;
   private final CopyLimiter limiter;
@@ -69,13 +70,19 @@ public final class RangeCopier {
     this.sources =
         new CopySources(
             services.log(), services.messenger(), services.scheduler(), services.table());
+    this.readThroughLog = new ReadThroughLog(services, sources);
     this.gapWriter = new GapWriter(log, services.clock(), services.requestIds());
     this.copiedBytes = new RateMeter(services.scheduler().getMonotonicNanos());
     this.limiter = new CopyLimiter(services.scheduler().getMonotonicNanos());
   }
 
+  public ReadThroughLog getReadThroughLog() {
+    return readThroughLog;
+  }
+
   public void setConfiguration(@Nullable ChainConfiguration configuration) {
     this.configuration = configuration;
+    readThroughLog.setConfiguration(configuration);
     if (configuration == null) {
       ticksWithoutSource = 0;
       List.copyOf(streams).forEach(this::closeStream);
@@ -84,6 +91,7 @@ public final class RangeCopier {
   }
 
   public void handleTick() {
+    readThroughLog.expireReads();
     if (configuration != null
         && configuration.findMemberIndex(services.messenger().getIdentity()) == 0) {
       gapWriter.executeLoss(configuration);
@@ -122,6 +130,10 @@ public final class RangeCopier {
   }
 
   public void handleFetchReply(NodeIdentity sender, PeerMessage.FetchReply reply) {
+    if (reply.fetchId() < 0) {
+      readThroughLog.handleFetchReply(sender, reply);
+      return;
+    }
     CopyStream stream =
         streams.stream()
             .filter(

@@ -72,6 +72,11 @@ public final class CopyConfirmations {
     return listCurrentReports(chain).anyMatch(this::lacksOwnEntry);
   }
 
+  /** Returns whether an active member's history has every entry that this replica has committed. */
+  public boolean confirmsHistory(ChainConfiguration chain) {
+    return listCurrentReports(chain).anyMatch(report -> !lacksOwnEntry(report));
+  }
+
   /** Counts the members that durably hold all that this replica has committed below the offset. */
   long countCopies(ChainConfiguration chain, long belowOffset) {
     return listCurrentReports(chain)

@@ -117,7 +117,7 @@ public final class DataDestroyer {
         || Math.min(chain.trimOffset(), log.getCommitOffset()) <= log.getStartOffset()) {
       return;
     }
-    if (confirmations.countCopies(chain, /* belowOffset= */ 0) > 0) {
+    if (confirmations.confirmsHistory(chain)) {
       getEvidence(log).alignedEpoch = chain.epoch();
     }
     if (hasCurrentHistory(chain, log)) {

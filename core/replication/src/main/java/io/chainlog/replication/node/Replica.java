@@ -91,11 +91,11 @@ final class Replica {
     this.log = log;
     this.parts = new ReplicaParts(node, log, () -> flushQueue.requestFlush(this));
     this.monitor = new ChainMonitor(node.getHealth(), node.getScheduler(), node::requestUrgentPoll);
-    this.reads = parts.createReadService();
     this.copier = parts.createRangeCopier();
+    this.reads = parts.createReadService(copier);
     this.copySource = parts.createCopySource();
     this.boundaryCopier = parts.createTrimBoundaryCopier();
-    this.confirmations = new CopyConfirmations(log, node::getNowNanos, node::sendMessage);
+    this.confirmations = new CopyConfirmations(log, node::getNowNanos, this::sendToOtherNode);
     this.retention = parts.createRetentionTracker();
   }
 
@@ -267,6 +267,12 @@ final class Replica {
     if (role == null && !diverged) {
       node.getDestroyer().trimUnlistedLog(log, confirmations);
     }
+    if (configuration != null && tracksRetentionAsHolder(configuration)) {
+      retention.handleTick();
+      if (retention.getRetentionOffset() > configuration.trimOffset()) {
+        confirmations.requestConfirmations(configuration);
+      }
+    }
     if (role == null || configuration == null || !monitor.isTickDue(nowNanos)) {
       return;
     }
@@ -327,7 +333,8 @@ final class Replica {
     if (role == null || !monitor.isIdle()) {
       return createReport();
     }
-    if (idleReport == null) {
+    // A change of the topic is no input of the replica, but withdraws its proposal.
+    if (idleReport == null || idleReport.retentionOffset() != getProposedTrimOffset()) {
       idleReport = createReport();
     }
     return idleReport;
@@ -352,7 +359,7 @@ final class Replica {
         log.hasDamagedSuffix(),
         log.hasTornSuffix(),
         log.getStoredBytes(),
-        appends == null ? 0 : retention.getRetentionOffset(),
+        getProposedTrimOffset(),
         parts.getAppender().computeAppendBytesPerSecond(),
         parts.getAppender().computeAppendsPerSecond(),
         copier.createProgress(),
@@ -362,6 +369,22 @@ final class Replica {
         log.getEndPosition(),
         log.hasSuspectFiles(),
         copier.listComparedHolders());
+  }
+
+  /** The head's retention counts only its own entries, and it may have no space for older ones. */
+  private boolean tracksRetentionAsHolder(ChainConfiguration chain) {
+    return appends == null
+        && !diverged
+        && !chain.members().isEmpty()
+        && chain.members().getFirst().state() == ChainMember.State.SYNCING;
+  }
+
+  private long getProposedTrimOffset() {
+    boolean hasCurrentHistory = appends != null
+        || (configuration != null
+            && tracksRetentionAsHolder(configuration)
+            && confirmations.confirmsHistory(configuration));
+    return hasCurrentHistory ? retention.getRetentionOffset() : 0;
   }
 
   private ChainActivity createActivity() {
@@ -402,6 +425,12 @@ final class Replica {
         || log.getCommitOffset() < log.getEndOffset()
         || !log.hasDeduplicationState()
         || !log.getMissingRanges().isEmpty();
+  }
+
+  private void sendToOtherNode(NodeIdentity target, PeerMessage message) {
+    if (!target.equals(node.getIdentity())) {
+      node.sendMessage(target, message);
+    }
   }
 
   private long getEpoch() {

@@ -73,10 +73,11 @@ final class ReplicaParts {
     flushRequester.run();
   }
 
-  ReadService createReadService() {
+  ReadService createReadService(RangeCopier copier) {
     return new ReadService(
         new ReadServices(
             log,
+            copier.getReadThroughLog(),
             refuser,
             node.getScheduler(),
             node.getClock(),

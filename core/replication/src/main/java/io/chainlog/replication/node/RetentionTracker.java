@@ -1,6 +1,7 @@
 package io.chainlog.replication.node;
 
 import io.chainlog.cluster.ClusterTime;
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ChainTable;
@@ -57,10 +58,39 @@ final class RetentionTracker {
     OptionalLong timeMs = clock.findConfirmedTimeMs();
     if (checkedTopic != null && checkedTopic.hasActiveAgeLimit() && timeMs.isPresent()) {
       // A timestamp can be behind the cluster time by the tolerated skew.
-      log.findTimestamp(
+      findExpiredEnd(
           timeMs.getAsLong() - ClusterTime.MAX_SKEW_MS - checkedTopic.retentionMs(),
           offsetRecorder);
     }
+  }
+
+  /** If {@code expiryMs} falls in a missing range, the held entries before that still expire. */
+  private void findExpiredEnd(long expiryMs, LongConsumer callback) {
+    log.findTimestamp(
+        expiryMs,
+        offset -> {
+          if (offset >= 0) {
+            callback.accept(offset);
+          } else {
+            log.getMissingRanges().stream()
+                .mapToLong(OffsetRange::fromOffset)
+                .filter(endOffset -> endOffset > log.getStartOffset())
+                .findFirst()
+                .ifPresent(endOffset -> reportEndIfExpired(endOffset, expiryMs, callback));
+          }
+        });
+  }
+
+  private void reportEndIfExpired(long endOffset, long expiryMs, LongConsumer callback) {
+    log.readBatches(
+        endOffset - 1,
+        endOffset,
+        /* maxBytes= */ 1,
+        batches -> {
+          if (!batches.isEmpty() && batches.getFirst().getTimestampMs() < expiryMs) {
+            callback.accept(endOffset);
+          }
+        });
   }
 
   private boolean isTopicCurrent(@Nullable TopicDescriptor checkedTopic) {

@@ -3,6 +3,7 @@ package io.chainlog.replication.read;
 import io.chainlog.cluster.memory.ByteBudget;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.copy.BulkPacer;
+import io.chainlog.replication.copy.ReadThroughLog;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -56,6 +57,7 @@ final class ReadAhead {
   private final ByteBudget readAheadBudget;
   private final Runnable flushRequester;
   private final LogStore log;
+  private final ReadThroughLog readThroughLog;
   private final int readBytes;
   private final ArrayDeque<DiskRead> reads = new ArrayDeque<>();
   private final CatchUpRateLimiter catchUpLimiter;
@@ -69,16 +71,12 @@ final class ReadAhead {
   /** Exceeds {@code readBytes} if single batches do. */
   private int reservationBytes = BulkPacer.CHUNK_BYTES;
 
-  ReadAhead(
-      LogStore log,
-      BulkPacer bulkPacer,
-      ByteBudget readAheadBudget,
-      Runnable flushRequester,
-      int readBytes) {
-    this.bulkPacer = bulkPacer;
-    this.readAheadBudget = readAheadBudget;
-    this.flushRequester = flushRequester;
-    this.log = log;
+  ReadAhead(ReadServices services, int readBytes) {
+    this.bulkPacer = services.bulkPacer();
+    this.readAheadBudget = services.readAheadBudget();
+    this.flushRequester = services.flushRequester();
+    this.log = services.log();
+    this.readThroughLog = services.readThroughLog();
     this.readBytes = readBytes;
     this.catchUpLimiter = new CatchUpRateLimiter(log.getCommitOffset());
   }
@@ -187,9 +185,9 @@ final class ReadAhead {
     // Twice the estimate, because a read that stops early voids the reads after it.
     int maxBytes = 2 * readBytes;
     if (read.followsRead) {
-      log.readFollowingBatches(read.fromOffset, read.toOffset, maxBytes, completion);
+      readThroughLog.readFollowingBatches(read.fromOffset, read.toOffset, maxBytes, completion);
     } else {
-      log.readBatches(read.fromOffset, read.toOffset, maxBytes, completion);
+      readThroughLog.readBatches(read.fromOffset, read.toOffset, maxBytes, completion);
     }
   }
 }

@@ -105,7 +105,7 @@ final class ReadQueries {
     Consumer<List<RecordBatch>> respond =
         batches -> completeRead(connection, read, batches, latestOffset);
     if (expectedBytes < MIN_PACED_BYTES || log.findCachedBatch(fromOffset) != null) {
-      log.readBatches(fromOffset, toOffset, maxBytes, respond);
+      services.readThroughLog().readBatches(fromOffset, toOffset, maxBytes, respond);
       return;
     }
     BulkPacer pacer = services.bulkPacer();
@@ -118,7 +118,7 @@ final class ReadQueries {
             refusals.refuseTemporarily(connection, read.correlationId(), ErrorCode.OVERLOADED);
             return 0;
           }
-          log.readBatches(
+          services.readThroughLog().readBatches(
               fromOffset,
               toOffset,
               maxBytes,
@@ -216,7 +216,7 @@ final class ReadQueries {
     if (!beginDiskQuery(connection, query.correlationId())) {
       return;
     }
-    log.findTimestamp(
+    services.readThroughLog().findTimestamp(
         query.timestampMs(),
         offset -> {
           diskQueryCount--;

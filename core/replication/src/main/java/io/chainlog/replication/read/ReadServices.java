@@ -7,6 +7,7 @@ import io.chainlog.replication.ClusterClock;
 import io.chainlog.replication.RequestRefuser;
 import io.chainlog.replication.SubscriptionLimit;
 import io.chainlog.replication.copy.BulkPacer;
+import io.chainlog.replication.copy.ReadThroughLog;
 import io.chainlog.replication.dedup.RequestIdExchange;
 import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.replication.schedule.WorkScheduler;
@@ -18,6 +19,7 @@ import java.util.function.Supplier;
 /** The collaborators of one replica's reads and subscriptions. */
 public record ReadServices(
     LogStore log,
+    ReadThroughLog readThroughLog,
     RequestRefuser refuser,
     Scheduler scheduler,
     ClusterClock clock,

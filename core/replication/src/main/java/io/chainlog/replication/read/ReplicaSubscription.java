@@ -56,10 +56,7 @@ final class ReplicaSubscription {
     this.correlationId = request.correlationId();
     this.readAhead =
         new ReadAhead(
-            services.log(),
-            services.bulkPacer(),
-            services.readAheadBudget(),
-            services.flushRequester(),
+            services,
             Math.clamp(request.creditBytes(), 1, BulkPacer.CHUNK_BYTES));
     this.nextOffset = request.fromOffset();
     this.creditBytes = request.creditBytes();

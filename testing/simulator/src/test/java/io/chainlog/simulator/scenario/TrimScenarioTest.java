@@ -15,6 +15,8 @@ import io.chainlog.simulator.fault.RecordDamage;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import io.chainlog.cluster.Poll;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** What replicas know and do that have missed a trim or the entries before it. */
@@ -147,6 +149,30 @@ class TrimScenarioTest extends Scenario {
 
     assertThat(getReplica(nodeA).isTrimBoundaryPending()).isTrue();
     waitUntil("the wait has ended", () -> !getReplica(nodeA).isTrimBoundaryPending());
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void withdrawsTrimProposalOfIdleHeadWhenLimitIsRaised() {
+    startChain(3);
+    appendPastCache();
+    runFor(5000 + loop.getRandom().nextInt(1000));
+    var proposedOffset = new AtomicLong();
+    network.dropMessages(
+        (_, _, message) -> {
+          if (message instanceof Poll poll) {
+            poll.replicas().forEach(report -> proposedOffset.addAndGet(report.retentionOffset()));
+          }
+          return false;
+        });
+    operator.sendRequest(new AdminRequest.SetRetention(Operator.TOPIC, 1000, 0, false));
+    waitUntil("the head has proposed a trim", () -> proposedOffset.get() > 0);
+
+    operator.sendRequest(new AdminRequest.SetRetention(Operator.TOPIC, 1L << 30, 0, false));
+    runFor(50);
+    long expectedOffset = getChain().trimOffset();
+    runFor(5000);
+
+    assertThat(getChain().trimOffset()).isEqualTo(expectedOffset);
   }
 
   private void trimLog(long offset) {

@@ -1,0 +1,129 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Full holders have the start of the log, and members without space for that have the rest. */
+class PartialReplicaScenarioTest extends Scenario {
+  private static final int REPETITION_COUNT = 3;
+  private static final int LARGE_PAYLOAD_BYTES = 200_000;
+  private static final int OLD_ENTRY_COUNT = 33;
+
+  @BeforeEach
+  void createPartialReplicas() {
+    startChain(2);
+    while (log.getCommitOffset() < OLD_ENTRY_COUNT) {
+      byte[] payload = new byte[LARGE_PAYLOAD_BYTES];
+      waitForResponse(
+          sendEntry(nodeA, EntryFormat.encodeEntry(new byte[] {'c'}, createRequestId(), payload)));
+    }
+    runFor(60_000);
+    List<SimulatedNode> spares = List.of(cluster.addNode(), cluster.addNode());
+    runFor(1000);
+    spares.forEach(spare -> spare.fillDisk(Poll.RESERVED_DISK_BYTES + 2_000_000));
+    runFor(3000);
+    nodeA.fillDisk(100_000);
+    nodeB.fillDisk(100_000);
+    waitUntil("the spares are members", () -> getMembers().containsAll(spares));
+    runFor(5000);
+    nodeA.crashProcess();
+    nodeB.crashProcess();
+    appendPastCache();
+    appendPastCache();
+    nodeA.startProcess();
+    nodeB.startProcess();
+    runFor(10_000);
+    assertThat(cluster.getNodes()).noneMatch(node -> getReplica(node).getMissingRanges().isEmpty() && getReplica(node).getCommitOffset() == log.getCommitOffset());
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void answersReadsAndTimestampQueriesForEveryOffset() {
+    for (long offset = 0; offset < log.getCommitOffset(); offset++) {
+      long fromOffset = offset;
+      long timestampMs = log.getEntry(offset).batch().getTimestampMs();
+
+      assertThat(waitForResponse(sendToHead(id -> new Request.Read(id, LOG_ID, fromOffset, 5, 1))))
+          .isInstanceOf(Response.Entries.class);
+      assertThat(
+              waitForResponse(sendToHead(id -> new Request.FindTimestamp(id, LOG_ID, timestampMs))))
+          .isInstanceOf(Response.QueryResult.class);
+    }
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void pushesWholeLogToSubscription() {
+    List<Response> responses = sendToHead(id -> new Request.Subscribe(id, LOG_ID, 0, 1 << 24));
+    runFor(10_000);
+
+    assertThat(responses).allMatch(Response.Entries.class::isInstance);
+    assertThat(
+            responses.stream()
+                .flatMap(response -> ((Response.Entries) response).batches().stream())
+                .mapToLong(batch -> batch.getEntryCount())
+                .sum())
+        .isEqualTo(log.getCommitOffset());
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void refusesReadTemporarilyIfHolderDoesNotAnswer() {
+    dropMessagesTo(getMembers().getFirst(), PeerMessage.FetchReply.class);
+
+    Response response = waitForResponse(sendToHead(id -> new Request.Read(id, LOG_ID, 0, 1, 1)));
+
+    assertThat(((Response.Refused) response).code()).isEqualTo(ErrorCode.NOT_SERVING);
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void trimsFullHoldersToSizeLimit() {
+    setRetention(20L * LARGE_PAYLOAD_BYTES, 0);
+
+    waitUntil("a holder has trimmed", () -> getReplica(nodeA).getStartOffset() > 0);
+    runFor(5000);
+
+    assertThat(getChain().trimOffset()).isEqualTo(OLD_ENTRY_COUNT - 20);
+    assertThat(getReplica(nodeB).getStartOffset()).isEqualTo(OLD_ENTRY_COUNT - 20);
+    assertRecovery();
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void trimsFullHoldersToAgeLimit() {
+    setRetention(0, 60_000);
+    runFor(10_000);
+
+    assertThat(getChain().trimOffset()).isEqualTo(OLD_ENTRY_COUNT);
+    assertThat(getReplica(nodeA).getStartOffset()).isEqualTo(OLD_ENTRY_COUNT);
+    assertRecovery();
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void ignoresHoldersWhoseHistoryNoMemberHasConfirmed() {
+    dropMessagesTo(nodeA, PeerMessage.RangeReport.class);
+    dropMessagesTo(nodeB, PeerMessage.RangeReport.class);
+
+    setRetention(20L * LARGE_PAYLOAD_BYTES, 0);
+    runFor(10_000);
+
+    assertThat(getChain().trimOffset()).isZero();
+  }
+
+  private void setRetention(long byteCount, long ageMs) {
+    operator.sendRequest(new AdminRequest.SetRetention(Operator.TOPIC, byteCount, ageMs, false));
+  }
+
+  private List<Response> sendToHead(IntFunction<Request> requestFactory) {
+    return client.sendRequest(getMembers().getFirst(), requestFactory);
+  }
+}
