@@ -85,6 +85,59 @@ class DataDirectoryTest {
     assertThat(copy.tableVersion).as("the table version of the copy").isZero();
   }
 
+  @Test
+  void refusesFileCopyOfSoleMemberAtSameAddressUntilWholeClusterRestarts() {
+    var cluster = startChain(1, 1);
+    ModelNode original = cluster.getMember(0);
+    original.cutOffFromController = true;
+    ModelNode copy = copyNode(cluster, original);
+    copy.directoryFingerprint++;
+
+    copy.startProcess();
+    cluster.runFor(5000);
+
+    assertThat(copy.tableVersion).isZero();
+    assertThat(copy.relayOnlyReason).contains("may be a copy", "restart all controllers");
+    copy.killProcess();
+    cluster.restartControllers(cluster.core.createSnapshot());
+    original.cutOffFromController = false;
+    original.directoryFingerprint = copy.directoryFingerprint;
+    original.startProcess();
+    cluster.waitUntil(10_000, () -> original.tableVersion > 0);
+    cluster.waitUntilWhole(10_000);
+  }
+
+  @Test
+  void refusesCopyOfSoleMemberAfterColdStartIfAnotherNodeHasNotMoved() {
+    var cluster = startChain(2, 1);
+    ModelNode member = cluster.getMember(0);
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.restartControllers(cluster.core.createSnapshot());
+    member.host += "-moved";
+
+    cluster.nodes.forEach(ModelNode::startProcess);
+    cluster.runFor(10_000);
+
+    assertThat(member.rejection).contains("may be a copy");
+    declareLost(cluster, member);
+    member.startProcess();
+    cluster.waitUntilWhole(10_000);
+  }
+
+  @Test
+  void admitsSoleMemberOfRestoredCluster() {
+    var cluster = startChain(2, 1);
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.restartControllers(cluster.core.createSnapshot());
+    cluster.nodes.forEach(node -> node.directoryFingerprint++);
+
+    cluster.nodes.forEach(ModelNode::startProcess);
+    cluster.runFor(5000);
+
+    assertThat(cluster.nodes).allMatch(node -> node.tableVersion > 0);
+    cluster.waitUntilWhole(10_000);
+  }
+
   /** Only a running node relays {@code declare-lost}. */
   @Test
   void keepsOnlyNodeRunningAfterAddressChange() {

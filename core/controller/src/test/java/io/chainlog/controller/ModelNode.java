@@ -64,6 +64,7 @@ final class ModelNode implements PollConnection {
   NodeIdentity identity;
   String host;
   String hostLabel = "";
+  long directoryFingerprint = 1;
   String rack = "";
   boolean running;
   boolean paused;
@@ -385,7 +386,7 @@ final class ModelNode implements PollConnection {
                     replica.position,
                     false,
                     comparedHolders)));
-    var descriptor = new NodeDescriptor(identity, host + ":1", host + ":2", "", hostLabel, rack);
+    var descriptor = new NodeDescriptor(identity, host + ":1", host + ":2", "", hostLabel, rack, "", directoryFingerprint);
     return new Poll(
         clusterId,
         descriptor,

@@ -81,7 +81,7 @@ class ChainTableTest {
   }
 
   private void applyHeadAddress(String clientAddress, ChainConfiguration... chains) {
-    var node = new NodeDescriptor(HEAD, clientAddress, "head:7001", "", "head", "", "");
+    var node = new NodeDescriptor(HEAD, clientAddress, "head:7001", "", "head", "");
     table.applyUpdate(
         new TableUpdate(
             0,

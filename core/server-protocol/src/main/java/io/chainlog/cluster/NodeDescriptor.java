@@ -6,6 +6,9 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 /**
  * A node's identity, advertised addresses ({@code host:port}) and placement labels. An absent label
  * or gateway address is empty.
+ *
+ * @param directoryFingerprint differs between a data directory and a file-by-file copy of it; 0 if
+ *     unknown
  */
 public record NodeDescriptor(
     NodeIdentity identity,
@@ -14,7 +17,8 @@ public record NodeDescriptor(
     String httpAddress,
     String host,
     String rack,
-    @JsonProperty(defaultValue = "\"\"") String kafkaAddress) {
+    @JsonProperty(defaultValue = "\"\"") String kafkaAddress,
+    @JsonProperty(defaultValue = "0") long directoryFingerprint) {
   @JsonCreator
   public NodeDescriptor {}
 
@@ -25,10 +29,18 @@ public record NodeDescriptor(
       String httpAddress,
       String host,
       String rack) {
-    this(identity, clientAddress, peerAddress, httpAddress, host, rack, "");
+    this(identity, clientAddress, peerAddress, httpAddress, host, rack, "", 0);
   }
 
   public boolean sharesAddress(NodeDescriptor other) {
     return peerAddress.equals(other.peerAddress) || clientAddress.equals(other.clientAddress);
+  }
+
+  /** Returns whether nothing shows that {@code other} has another address or data directory. */
+  public boolean sharesAddressAndDirectory(NodeDescriptor other) {
+    return sharesAddress(other)
+        && (directoryFingerprint == other.directoryFingerprint
+            || directoryFingerprint == 0
+            || other.directoryFingerprint == 0);
   }
 }

@@ -34,7 +34,7 @@ final class NodeDriver implements NodeEnvironment {
   private final CredentialClock credentialClock;
 
   NodeDriver(
-      NodeRuntime runtime, NodeStore store, CatalogFile catalogFile, List<NodeLoop> clientLoops) {
+      NodeRuntime runtime, NodeStore store, CatalogFile catalogFile, List<NodeLoop> clientLoops, long directoryFingerprint) {
     this.runtime = runtime;
     credentialClock = runtime.sockets().getSecurity().getClock();
     credentialClock.distrustWallClock();
@@ -48,7 +48,8 @@ final class NodeDriver implements NodeEnvironment {
             httpAddress == null ? "" : httpAddress.advertised().toString(),
             config.host(),
             config.rack(),
-            config.kafka() == null ? "" : config.kafka().address().advertised().toString());
+            config.kafka() == null ? "" : config.kafka().address().advertised().toString(),
+ directoryFingerprint);
     core =
         new NodeCore(
             descriptor, config.controllerAddresses(), store, catalogFile, runtime.coreLoop(), this);

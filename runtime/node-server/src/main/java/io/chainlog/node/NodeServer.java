@@ -19,6 +19,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.engine.SharedFileStore;
 import io.chainlog.storage.io.DiskDirectory;
+import io.chainlog.platform.DirectoryLock;
 import io.chainlog.storage.io.ThreadedExecutor;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
@@ -182,7 +183,7 @@ public final class NodeServer implements AutoCloseable {
             new EventCounts<>(ErrorCode.class));
     var catalogFile = new DiskCatalogFile(config.dataDirectory());
     resources.push(catalogFile);
-    var driver = new NodeDriver(runtime, store, catalogFile, clientLoops);
+    var driver = new NodeDriver(runtime, store, catalogFile, clientLoops, DirectoryLock.readFingerprint(config.dataDirectory()));
     resources.push(coreLoop);
     int replicaCount = store.getLogs().size();
     var checkpointGateway =

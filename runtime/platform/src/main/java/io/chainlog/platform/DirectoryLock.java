@@ -6,7 +6,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -50,6 +52,18 @@ public final class DirectoryLock implements Closeable {
       LOCKED_DIRECTORIES.remove(realPath);
       throw e;
     }
+  }
+
+  /**
+   * Returns a nonzero hash of the inode number and creation time of the lock file. A restart or a
+   * rename keeps it, and a file-by-file copy of {@code directory} has another. Where the file system
+   * has no creation time, the JDK gives the time of the last write, and nothing writes this file.
+   */
+  public static long readFingerprint(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    long inode = (Long) Files.getAttribute(file, "unix:ino");
+    var creationTime = (FileTime) Files.getAttribute(file, "creationTime");
+    return (Long.rotateLeft(inode, 32) ^ creationTime.toMillis()) | Long.MIN_VALUE;
   }
 
   @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +34,23 @@ class DirectoryLockTest {
     lock.close();
     assertThat(lockInOtherProcess(directory)).endsWith("locked");
     DirectoryLock.lockDirectory(directory).close();
+  }
+
+  @Test
+  void changesFingerprintOnlyInCopyOfDirectory() throws IOException {
+    Path directory = Files.createDirectory(root.resolve("data"));
+    DirectoryLock.lockDirectory(directory).close();
+    long expected = DirectoryLock.readFingerprint(directory);
+
+    Path renamed = Files.move(directory, root.resolve("renamed"));
+    DirectoryLock.lockDirectory(renamed).close();
+    Files.copy(
+        renamed.resolve(DirectoryLock.FILE_NAME),
+        Files.createDirectory(directory).resolve(DirectoryLock.FILE_NAME),
+        StandardCopyOption.COPY_ATTRIBUTES);
+
+    assertThat(DirectoryLock.readFingerprint(renamed)).isEqualTo(expected);
+    assertThat(DirectoryLock.readFingerprint(directory)).isNotEqualTo(expected);
   }
 
   private static String lockInOtherProcess(Path directory) throws IOException {

@@ -56,6 +56,9 @@ public final class NodeRegistry {
   private boolean revoked;
   private boolean coldStartExpected;
 
+  /** Whether a node has kept its address and directory, so that the cold start is no restore. */
+  private boolean hasUnmovedNode;
+
   /** {@code changedLogs} gets the id of each log whose reports may call for a decision. */
   public NodeRegistry(
       ClusterState state, PublishedState published, long nowMs, IntConsumer changedLogs) {
@@ -84,11 +87,11 @@ public final class NodeRegistry {
       return null;
     }
     String reason =
-        "this data directory may be a copy: node %1$s is the only member of log %2$s, and its process at %3$s may have acknowledged later entries; start it at that address, or if that process has ended and this directory has all its writes, restart it after this command: chainlog node declare-lost %1$s"
+        "this data directory may be a copy: node %1$s is the only member of log %2$s, and its process at %3$s may have acknowledged later entries; start it at that address on the original directory, or if that process has ended and this directory has all its writes, restart it after this command: chainlog node declare-lost %1$s"
             .formatted(identity.nodeId(), soleLog.formatName(), node.descriptor().clientAddress());
     return sessions.values().stream().anyMatch(session -> isLive(session, nowMs))
         ? new PollReply.Rejected(identity.incarnation(), reason)
-        : new PollReply.RelayOnly(identity.incarnation(), reason);
+        : new PollReply.RelayOnly(identity.incarnation(), reason + "; if that is refused, restart all controllers together instead");
   }
 
   private static boolean isLive(NodeSession session, long nowMs) {
@@ -141,18 +144,17 @@ public final class NodeRegistry {
   /**
    * Returns a log that the registered process commits alone, if that process may run beside {@code
    * next} on the original of its directory. No other member would fence it or report its entries.
-   * It has ended if {@code next} has its address, after a shutdown, and after a cold start.
+   * It has ended if {@code next} has its address and directory, and after a shutdown. If all nodes have moved in a cold start, the whole cluster is a copy.
    */
   private @Nullable LogRecord findLogOfPossibleOriginal(NodeDescriptor next) {
     NodeRecord node = state.findNode(next.identity().nodeId());
     NodeSession owner = sessions.get(next.identity().nodeId());
     if (node == null
         || node.getIdentity().equals(next.identity())
-        || node.descriptor().sharesAddress(next)
+        || node.descriptor().sharesAddressAndDirectory(next)
         || node.presence() != NodeRecord.Presence.EXPECTED
         || (owner != null && owner.isDisconnected() && owner.getPoll().stopping())
-        || node.addressUnverified()
-        || (coldStartExpected && sessions.isEmpty())
+        || (!hasUnmovedNode && (node.addressUnverified() || isColdStart()))
         || !EpochRecord.isSameStorage(node.getIdentity(), next.identity())) {
       return null;
     }
@@ -166,6 +168,10 @@ public final class NodeRegistry {
                                 && epoch.containsStorage(node.getIdentity())))
         .findFirst()
         .orElse(null);
+  }
+
+  private boolean isColdStart() {
+    return coldStartExpected && sessions.isEmpty();
   }
 
   /** A storage id that the node has registered before passes: release 1.0.0 admitted copies. */
@@ -207,6 +213,8 @@ public final class NodeRegistry {
     NodeIdentity identity = poll.node().identity();
     NodeRecord node = state.findNode(identity.nodeId());
     boolean isRegistered = node != null && node.getIdentity().equals(identity);
+    hasUnmovedNode |=
+        isColdStart() && node != null && node.descriptor().sharesAddressAndDirectory(poll.node());
     // A new leader would otherwise plan every log once for each member, in its first 100 ms.
     boolean needsNoDecision =
         isRegistered && !sessions.containsKey(identity.nodeId()) && isSteady(poll);
