@@ -15,3 +15,12 @@
   directory. If the sole survivor is old, no disk has the later entries, and the remaining disks equal those of a run without
   them.
   `SurvivorScenarioTest.assignsNoOffsetAgainWhenTheOnlyRemainingDiskIsOld` is an expected failure.
+- **Proof:** An acknowledgement waits only for the members' disks. Take a run in which an entry is acknowledged, no poll reports it, and
+  the last disk returns to its state before that entry. Every remaining disk, the controllers' included, then equals that of a run in
+  which the entry was never sent. The log must resume at that offset in the second run, because offsets have no gaps.
+- **What limits it:** The log waits if the disk ends below the commit offset that the controllers record each second. With two or more
+  members, one restarted disk is trusted only after `node declare-lost`, whose preview names this loss. A sole member's file-by-file image is
+  refused in a running cluster; see [t1-1](t1-1.md).
+- **Alternatives:** A synced record outside the chain before each acknowledgement is one more member, and the proof then applies to its disk.
+  Offsets that the controllers reserve in advance bound the loss, but do not show it: every power loss would end in a gap.
+  Clients' acknowledgements are no evidence, because those clients may have ended.

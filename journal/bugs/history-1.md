@@ -12,7 +12,11 @@
   Above a disagreement of 5 s, restarted heads and retention by age now wait until the clocks agree.
   `leavesTimePendingAfterColdStartUntilOnlyTwoHostsAgree` failed without that.
 - **Cost:** Such a cluster admits no appends until the clock is corrected. Status says so.
-- **Open:** Up to 5 s, the earlier clock counts, so timestamps and trims can be that much early. Waiting from 1 s on was tried:
-  simulated clusters of two, whose correct clocks differ by up to 4 s, then never recovered. `ignoresHostThatIsSlowByLessThanAgeOfRecordedTime` is
-  expected to fail.
 - **Second rerun:** With a clock that was 7 s slow, a new script failed before the second fix and passed after it.
+- **Third fix:** Up to a disagreement of 5 s the earlier clock still counts, so its entries were trimmed that much early once it was
+  corrected. Retention by age now allows for those 5 s. `ControlPlaneScenarioTest.keepsEntryForItsAgeLimitAfterSlowClusterTimeIsCorrected`
+  failed without that, and a new script failed before it and passed after it. Every entry is kept 5 s longer.
+- **Open:** Timestamps can be up to 5 s early. `ignoresHostThatIsSlowByLessThanAgeOfRecordedTime` is expected to fail.
+- **Proof:** After a restart of every process, the only inputs are two clocks that read T and T + 4 s, and a recorded time below both.
+  They are the same whether the true time is T or T + 4 s, and no timestamp is within 1 s of both. Only a wait avoids the error. That
+  was tried from 1 s on: simulated clusters of two, whose clocks differ by up to 4 s, then never admitted an append again.

@@ -11,5 +11,10 @@
 - **Remaining assumption:** none can close the last window. An appended entry commits whenever a majority returns, and the client
   cannot learn that before then.
   `AdminConditionTest.appliesNoChangeIfMajorityIsLostAtItsSubmission` is an expected failure.
-- **Alternatives:** A deadline that is checked when the entry applies must come from a later entry, to be equal on all controllers.
-  That entry can itself be written in time and commit late.
+- **Proof:** Take two runs in which the leader and one follower store the change before its deadline, and the leader then crashes. In the
+  first it has already applied the change, and nodes have deleted the topic. In the second it has not. The controllers that form a majority
+  after the deadline have the same disks in both. They must keep the change in the first run, so they apply it late in the second. The
+  command's answer, an unknown outcome, is true in both.
+- **Alternatives:** A confirmation by the client, a deadline in a later entry, or followers that refuse late entries only change which
+  message is the last one, and the two runs exist for that message. To wait for the crashed leader, or for all nodes, would stop
+  every decision after one failure.

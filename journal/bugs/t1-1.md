@@ -12,9 +12,15 @@
 - **Second fix:** Any 3 s without a controller leader counted as a start of the whole cluster. After a pause of two controllers, a copy was admitted and
   acknowledged offset 10 again. Since [K1](K1.md), restarted controllers always halt first, so only the end of a halt counts now.
   `DataDirectoryTest.refusesCopyOfSoleMemberAfterOutageOfRunningControllers` failed without that, and a new script failed before it and passed after it.
-- **Open:** A copy that advertises the original's address looks like a restart after a power loss. One that polls after a restart of the controllers, while
-  no registered process does, looks like a moved cluster. A block-level copy has no local difference either. It is the only disk left and lacks synced writes.
-  `DataDirectoryTest.refusesCopyOfSoleMemberThatAdvertisesSameAddress` is expected to fail.
-- **Alternatives:** Neither was implemented. Requiring `declare-lost` after every crash of a sole member only moves the decision to an
-  operator who reaches the same address. Requiring it after a restart of the controllers would keep a restored copy of the cluster from
-  starting beside its original, because that command refuses a node whose address answers.
+- **Third fix:** A node reports a fingerprint of its directory: the inode number and creation time of its lock file. Another fingerprint counts
+  like another address, so a file-by-file copy is refused at the original's address too. A start of the whole cluster admits a sole member with
+  a new address or directory only if no node has kept both. `DataDirectoryTest.refusesFileCopyOfSoleMemberAtSameAddressUntilWholeClusterRestarts` and
+  `refusesCopyOfSoleMemberAfterColdStartIfAnotherNodeHasNotMoved` failed without that. A new script acknowledged an offset twice in both cases
+  before it, and passed after it.
+- **Its cost:** A sole member whose files are moved to another file system after a crash, or that moves alone while the cluster is stopped, needs
+  `node declare-lost`. If it is the only node and keeps its address, that command is refused, and the controllers must restart instead.
+- **Open:** A block-level copy at the original's address, and any copy in a start of the whole cluster in which every node has a new address or directory.
+  `DataDirectoryTest.refusesCopyOfSoleMemberThatAdvertisesSameAddress` is expected to fail. Only the leader that ended the halt knows that a node has not moved, so
+  a later leader admits the copy until the original has polled. In all cases the log waits if the copy ends below the recorded commit offset.
+- **Proof:** While the original is cut off, the first case sends the controllers the same messages as a restart after a power loss. The second sends those of
+  a restored backup. Both must resume by themselves, so a rule that refuses the copy refuses them too. See [K3](K3.md) for why no record of the last entries can help.

@@ -37,7 +37,7 @@ public final class ClockEstimator {
   private static final long SETTLING_DELAY_MS = 1000;
 
   /** Of more than two votes, two medians that differ by more leave the time unknown. */
-  private static final long MAX_DISAGREEMENT_MS = 5 * ClusterTime.MAX_SKEW_MS;
+  private static final long MAX_DISAGREEMENT_MS = ClusterTime.MAX_DISAGREEMENT_MS;
 
   /** {@code offsetMs} is the cluster time minus the leader's monotonic time. */
   public record Estimate(long offsetMs, int hostCount) {

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class RetentionTracker {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A timestamp can be behind the cluster time, and that behind the true time. */
+  private static final long MAX_TIMESTAMP_LAG_MS =
+      ClusterTime.MAX_SKEW_MS + ClusterTime.MAX_DISAGREEMENT_MS;
+
   private final Scheduler scheduler;
   private final ChainTable table;
   private final ClusterClock clock;
@@ -57,10 +61,8 @@ final class RetentionTracker {
     }
     OptionalLong timeMs = clock.findConfirmedTimeMs();
     if (checkedTopic != null && checkedTopic.hasActiveAgeLimit() && timeMs.isPresent()) {
-      // A timestamp can be behind the cluster time by the tolerated skew.
       findExpiredEnd(
-          timeMs.getAsLong() - ClusterTime.MAX_SKEW_MS - checkedTopic.retentionMs(),
-          offsetRecorder);
+          timeMs.getAsLong() - MAX_TIMESTAMP_LAG_MS - checkedTopic.retentionMs(), offsetRecorder);
     }
   }
 

@@ -58,6 +58,21 @@ class ControlPlaneScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void keepsEntryForItsAgeLimitAfterSlowClusterTimeIsCorrected() {
+    startChain(3);
+    operator.sendRequest(new AdminRequest.SetRetention(Operator.TOPIC, 0, 20_000, false));
+    cluster.getNodes().forEach(node -> node.setWallClockStepMs(-5000));
+    runFor(15_000);
+    long offset = appendEntry(createRequestId());
+
+    cluster.getNodes().forEach(node -> node.setWallClockStepMs(0));
+    runFor(19_500);
+
+    assertThat(log.getTrimOffset()).isLessThanOrEqualTo(offset);
+    waitUntil("the entry has expired", () -> log.getTrimOffset() > offset);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void keepsEntriesAfterOutageLongerThanRetention() {
     startChain(3);
     operator.sendRequest(new AdminRequest.SetRetention(Operator.TOPIC, 0, 30_000, false));
