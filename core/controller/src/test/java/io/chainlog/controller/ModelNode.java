@@ -386,7 +386,9 @@ final class ModelNode implements PollConnection {
                     replica.position,
                     false,
                     comparedHolders)));
-    var descriptor = new NodeDescriptor(identity, host + ":1", host + ":2", "", hostLabel, rack, "", directoryFingerprint);
+    var descriptor =
+        new NodeDescriptor(
+            identity, host + ":1", host + ":2", "", hostLabel, rack, "", directoryFingerprint);
     return new Poll(
         clusterId,
         descriptor,

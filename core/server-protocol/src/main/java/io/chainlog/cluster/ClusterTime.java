@@ -18,7 +18,9 @@ public record ClusterTime(long timeMs, int hostCount) {
   /** A wall clock that differs from the cluster time by more is skewed. */
   public static final long MAX_SKEW_MS = 1000;
 
-  /** Of two medians that differ by at most this, the earlier one counts, although it may be slow. */
+  /**
+   * Of two medians that differ by at most this, the earlier one counts, although it may be slow.
+   */
   public static final long MAX_DISAGREEMENT_MS = 5 * MAX_SKEW_MS;
 
   public boolean isKnown() {

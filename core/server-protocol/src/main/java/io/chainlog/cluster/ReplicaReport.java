@@ -16,7 +16,8 @@ import java.util.List;
  *     as head it needs no other replica for new appends
  * @param damagedSuffix whether recovery discarded entries that may have been committed
  * @param tornSuffix whether recovery discarded a partial write, which was probably never synced
- * @param retentionOffset from a head, or while that is syncing from any holder of its history: the offset to which the topic's retention would trim the replica's own entries
+ * @param retentionOffset from a head, or while that is syncing from any holder of its history: the
+ *     offset to which the topic's retention would trim the replica's own entries
  * @param gapRanges the offsets for which it stores gaps
  * @param rebuilt whether its epoch history is from {@code node rebuild}, and may be inexact
  * @param endPosition the end of its log including unsynced records, which followers also receive

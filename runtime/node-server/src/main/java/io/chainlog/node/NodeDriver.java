@@ -34,7 +34,11 @@ final class NodeDriver implements NodeEnvironment {
   private final CredentialClock credentialClock;
 
   NodeDriver(
-      NodeRuntime runtime, NodeStore store, CatalogFile catalogFile, List<NodeLoop> clientLoops, long directoryFingerprint) {
+      NodeRuntime runtime,
+      NodeStore store,
+      CatalogFile catalogFile,
+      List<NodeLoop> clientLoops,
+      long directoryFingerprint) {
     this.runtime = runtime;
     credentialClock = runtime.sockets().getSecurity().getClock();
     credentialClock.distrustWallClock();
@@ -49,7 +53,7 @@ final class NodeDriver implements NodeEnvironment {
             config.host(),
             config.rack(),
             config.kafka() == null ? "" : config.kafka().address().advertised().toString(),
- directoryFingerprint);
+            directoryFingerprint);
     core =
         new NodeCore(
             descriptor, config.controllerAddresses(), store, catalogFile, runtime.coreLoop(), this);

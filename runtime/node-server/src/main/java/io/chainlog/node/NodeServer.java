@@ -14,12 +14,12 @@ import io.chainlog.node.runtime.NodeConfig;
 import io.chainlog.node.runtime.NodeInstrumentation;
 import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.node.runtime.NodeRuntime;
+import io.chainlog.platform.DirectoryLock;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.engine.SharedFileStore;
 import io.chainlog.storage.io.DiskDirectory;
-import io.chainlog.platform.DirectoryLock;
 import io.chainlog.storage.io.ThreadedExecutor;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.Sockets;
@@ -183,7 +183,13 @@ public final class NodeServer implements AutoCloseable {
             new EventCounts<>(ErrorCode.class));
     var catalogFile = new DiskCatalogFile(config.dataDirectory());
     resources.push(catalogFile);
-    var driver = new NodeDriver(runtime, store, catalogFile, clientLoops, DirectoryLock.readFingerprint(config.dataDirectory()));
+    var driver =
+        new NodeDriver(
+            runtime,
+            store,
+            catalogFile,
+            clientLoops,
+            DirectoryLock.readFingerprint(config.dataDirectory()));
     resources.push(coreLoop);
     int replicaCount = store.getLogs().size();
     var checkpointGateway =

@@ -56,8 +56,9 @@ public final class DirectoryLock implements Closeable {
 
   /**
    * Returns a nonzero hash of the inode number and creation time of the lock file. A restart or a
-   * rename keeps it, and a file-by-file copy of {@code directory} has another. Where the file system
-   * has no creation time, the JDK gives the time of the last write, and nothing writes this file.
+   * rename keeps it, and a file-by-file copy of {@code directory} has another. Where the file
+   * system has no creation time, the JDK gives the time of the last write, and nothing writes this
+   * file.
    */
   public static long readFingerprint(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);

@@ -52,7 +52,8 @@ public final class RetentionRules {
       return 0;
     }
     return view.replicas().values().stream()
-        .filter(replica -> view.isHead(replica) || (replica.node().isLive() && !replica.isDiverged()))
+        .filter(
+            replica -> view.isHead(replica) || (replica.node().isLive() && !replica.isDiverged()))
         .filter(replica -> replica.node().hasTable(topicVersion))
         .map(replica -> replica.findReport(view.getEpoch()))
         .filter(Objects::nonNull)

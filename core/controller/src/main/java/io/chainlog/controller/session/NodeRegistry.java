@@ -91,7 +91,9 @@ public final class NodeRegistry {
             .formatted(identity.nodeId(), soleLog.formatName(), node.descriptor().clientAddress());
     return sessions.values().stream().anyMatch(session -> isLive(session, nowMs))
         ? new PollReply.Rejected(identity.incarnation(), reason)
-        : new PollReply.RelayOnly(identity.incarnation(), reason + "; if that is refused, restart all controllers together instead");
+        : new PollReply.RelayOnly(
+            identity.incarnation(),
+            reason + "; if that is refused, restart all controllers together instead");
   }
 
   private static boolean isLive(NodeSession session, long nowMs) {
@@ -144,7 +146,8 @@ public final class NodeRegistry {
   /**
    * Returns a log that the registered process commits alone, if that process may run beside {@code
    * next} on the original of its directory. No other member would fence it or report its entries.
-   * It has ended if {@code next} has its address and directory, and after a shutdown. If all nodes have moved in a cold start, the whole cluster is a copy.
+   * It has ended if {@code next} has its address and directory, and after a shutdown. If all nodes
+   * have moved in a cold start, the whole cluster is a copy.
    */
   private @Nullable LogRecord findLogOfPossibleOriginal(NodeDescriptor next) {
     NodeRecord node = state.findNode(next.identity().nodeId());

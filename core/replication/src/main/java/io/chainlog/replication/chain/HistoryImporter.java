@@ -119,7 +119,11 @@ public final class HistoryImporter {
       callback.accept(null);
     } else {
       // A rebuilt store lists its gaps only after it has read them.
-      log.readBatches(offset, offset + 1, /* maxBytes= */ 1, batches -> batches.forEach(batch -> callback.accept(batch.isGap() ? null : batch)));
+      log.readBatches(
+          offset,
+          offset + 1,
+          /* maxBytes= */ 1,
+          batches -> batches.forEach(batch -> callback.accept(batch.isGap() ? null : batch)));
     }
   }
 }

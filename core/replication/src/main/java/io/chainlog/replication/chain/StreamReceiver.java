@@ -156,7 +156,8 @@ final class StreamReceiver {
   }
 
   private void alignLog(PeerMessage.FollowReply reply) {
-    if (!historyImporter.isComplete() || !reply.requestedTermStart().equals(findRequestedTerm().start())) {
+    if (!historyImporter.isComplete()
+        || !reply.requestedTermStart().equals(findRequestedTerm().start())) {
       return;
     }
     searchLimit = reply.term().start();

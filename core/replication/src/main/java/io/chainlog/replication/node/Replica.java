@@ -380,10 +380,11 @@ final class Replica {
   }
 
   private long getProposedTrimOffset() {
-    boolean hasCurrentHistory = appends != null
-        || (configuration != null
-            && tracksRetentionAsHolder(configuration)
-            && confirmations.confirmsHistory(configuration));
+    boolean hasCurrentHistory =
+        appends != null
+            || (configuration != null
+                && tracksRetentionAsHolder(configuration)
+                && confirmations.confirmsHistory(configuration));
     return hasCurrentHistory ? retention.getRetentionOffset() : 0;
   }
 

@@ -118,11 +118,13 @@ final class ReadQueries {
             refusals.refuseTemporarily(connection, read.correlationId(), ErrorCode.OVERLOADED);
             return 0;
           }
-          services.readThroughLog().readBatches(
-              fromOffset,
-              toOffset,
-              maxBytes,
-              respond.andThen(batches -> pacer.recordTransfer(expectedBytes, batches)));
+          services
+              .readThroughLog()
+              .readBatches(
+                  fromOffset,
+                  toOffset,
+                  maxBytes,
+                  respond.andThen(batches -> pacer.recordTransfer(expectedBytes, batches)));
           return expectedBytes;
         };
     services
@@ -216,26 +218,29 @@ final class ReadQueries {
     if (!beginDiskQuery(connection, query.correlationId())) {
       return;
     }
-    services.readThroughLog().findTimestamp(
-        query.timestampMs(),
-        offset -> {
-          diskQueryCount--;
-          if (offset < 0
-              || (isTimeTrimmed(query.timestampMs(), offset) && log.isTrimBoundaryPending())) {
-            refusals.refuseTemporarily(connection, query.correlationId(), ErrorCode.NOT_SERVING);
-          } else if (isTimeTrimmed(query.timestampMs(), offset)) {
-            services
-                .refuser()
-                .refuseRequest(
-                    connection,
-                    query.correlationId(),
-                    ErrorCode.OFFSET_TRIMMED,
-                    "entries at or after timestampMs=%d may have been trimmed; the log starts at startOffset=%d"
-                        .formatted(query.timestampMs(), log.getStartOffset()));
-          } else {
-            connection.sendResponse(new Response.QueryResult(query.correlationId(), offset));
-          }
-        });
+    services
+        .readThroughLog()
+        .findTimestamp(
+            query.timestampMs(),
+            offset -> {
+              diskQueryCount--;
+              if (offset < 0
+                  || (isTimeTrimmed(query.timestampMs(), offset) && log.isTrimBoundaryPending())) {
+                refusals.refuseTemporarily(
+                    connection, query.correlationId(), ErrorCode.NOT_SERVING);
+              } else if (isTimeTrimmed(query.timestampMs(), offset)) {
+                services
+                    .refuser()
+                    .refuseRequest(
+                        connection,
+                        query.correlationId(),
+                        ErrorCode.OFFSET_TRIMMED,
+                        "entries at or after timestampMs=%d may have been trimmed; the log starts at startOffset=%d"
+                            .formatted(query.timestampMs(), log.getStartOffset()));
+              } else {
+                connection.sendResponse(new Response.QueryResult(query.correlationId(), offset));
+              }
+            });
   }
 
   /**

@@ -55,9 +55,7 @@ final class ReplicaSubscription {
     this.connection = connection;
     this.correlationId = request.correlationId();
     this.readAhead =
-        new ReadAhead(
-            services,
-            Math.clamp(request.creditBytes(), 1, BulkPacer.CHUNK_BYTES));
+        new ReadAhead(services, Math.clamp(request.creditBytes(), 1, BulkPacer.CHUNK_BYTES));
     this.nextOffset = request.fromOffset();
     this.creditBytes = request.creditBytes();
     this.lastSendNanos = services.scheduler().getMonotonicNanos();

@@ -46,7 +46,11 @@ class PartialReplicaScenarioTest extends Scenario {
     nodeA.startProcess();
     nodeB.startProcess();
     runFor(10_000);
-    assertThat(cluster.getNodes()).noneMatch(node -> getReplica(node).getMissingRanges().isEmpty() && getReplica(node).getCommitOffset() == log.getCommitOffset());
+    assertThat(cluster.getNodes())
+        .noneMatch(
+            node ->
+                getReplica(node).getMissingRanges().isEmpty()
+                    && getReplica(node).getCommitOffset() == log.getCommitOffset());
   }
 
   @RepeatedTest(REPETITION_COUNT)

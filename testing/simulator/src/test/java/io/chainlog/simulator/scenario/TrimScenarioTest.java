@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.RecordBatch;
@@ -16,7 +17,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import io.chainlog.cluster.Poll;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** What replicas know and do that have missed a trim or the entries before it. */
