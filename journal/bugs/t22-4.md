@@ -26,6 +26,8 @@
 - **Rerun:** With `--waiting`, the script failed before the fix. It passed after it, with and without that option.
 - **Cost:** A round trip and a checkpoint before a rebuilt replica follows. A source of an earlier release does not answer, so the
   replica waits for that node's upgrade.
-- **Not changed:** If `accept-data-loss` makes the rebuilt replica head, a holder with the exact history may be `DIVERGED`. It cannot
+- **Open:** If `accept-data-loss` makes the rebuilt replica head, a holder with the exact history may be `DIVERGED`. It cannot
   adopt the inexact one, which does not contain its older batches, and nothing marks that history as inexact later. A rebuilt replica also stays
   `DIVERGED` if no surviving record proves the epoch of its last commit, or if a gap spans a lost marker. Both refusals delete nothing.
+  No fix was attempted in code: it would relax the comparison for every replica, and if the holder's last epoch has no surviving record, no node can verify it.
+  `RebuildScenarioTest.admitsIntactHolderBehindRebuiltHead` is expected to fail.

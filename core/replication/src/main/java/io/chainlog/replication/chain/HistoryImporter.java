@@ -9,9 +9,8 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.PeerMessenger;
 import io.chainlog.storage.LogStore;
 import java.util.List;
-import java.util.Objects;
+import java.util.ArrayList;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,13 +41,12 @@ public final class HistoryImporter {
   public static void answerQuery(
       LogStore log, PeerMessage.HistoryQuery query, Consumer<PeerMessage> replySender) {
     EpochHistory history = log.getEpochHistory();
-    List<EpochHistory.Marker> markers =
-        Stream.iterate(
-                history.findMarkerAfter(query.afterEpoch()),
-                Objects::nonNull,
-                marker -> history.findMarkerAfter(marker.position().epoch()))
-            .limit(MAX_MARKERS_PER_REPLY)
-            .toList();
+    var markers = new ArrayList<EpochHistory.Marker>();
+    for (EpochHistory.Marker marker = history.findMarkerAfter(query.afterEpoch());
+        marker != null && markers.size() < MAX_MARKERS_PER_REPLY;
+        marker = history.findMarkerAfter(marker.position().epoch())) {
+      markers.add(marker);
+    }
     readHeldBatch(
         log,
         query.batchOffset(),

@@ -11,6 +11,7 @@ import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.storage.engine.CheckpointRebuilder;
 import io.chainlog.storage.format.StoreFile;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +63,28 @@ class RebuildScenarioTest extends Scenario {
 
     waitUntil("the replica has diverged", () -> operator.listDivergedNodes().contains(rebuilt));
     assertThat(getMembers()).doesNotContain(rebuilt);
+  }
+
+  /** The checker already refuses the cause: the chain has a wrong epoch for trimmed offsets. */
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "t22-4", message = "with an entry of epoch=")
+  void admitsIntactHolderBehindRebuiltHead() throws IOException {
+    startChain(2);
+    createTrimmedHistory();
+    operator.expectDivergence();
+    nodeA.crashProcess();
+    rebuildStore(nodeB);
+    cluster.addNode();
+    runFor(5000);
+    operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeA.getName(), false));
+    runFor(5000);
+    operator.acceptLostEnd(0, log.getCommitOffset(), 0);
+    appendEntries(1);
+
+    nodeA.startProcess();
+    runFor(90_000);
+
+    assertThat(operator.listDivergedNodes()).as("diverged nodes").isEmpty();
   }
 
   private static void deliverWithOtherChecksum(
