@@ -8,8 +8,8 @@ import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.PeerMessenger;
 import io.chainlog.storage.LogStore;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
