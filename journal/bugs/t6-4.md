@@ -21,5 +21,6 @@
   below 250 ms for a write. Ratis has no hook, so this replaces a final field; if a JDK refuses that, the controller warns and keeps
   the fixed timeouts. `RpcFilterTest.extendsElectionAfterSlowTermWrite` failed without it. In one run each of a new script, the first
   append after the crash took 11 s instead of 24 s with syncs of 800 ms, and 36 s with 1.5 s, where none had succeeded in 65 s.
+- **Second cost (t29-7):** A model tester measured that appends resume 13 s after a stall of all controllers' disks has ended, because only the next write of the term shortens the timeout.
 - **Open:** A controller learns the duration only from its own finished write, so the first rounds can still time out.
   `completesElectionWhoseSyncsExceedRequestTimeout` is expected to fail.

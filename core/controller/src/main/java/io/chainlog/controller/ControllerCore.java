@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.controller.retention.RecordedTimeTracker;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.admin.AdminCall;
@@ -37,6 +38,7 @@ public final class ControllerCore {
   private final ControllerEnvironment environment;
   private final RequestCounts requestCounts = new RequestCounts();
   private final TakeoverRule takeoverRule = new TakeoverRule();
+  private final RecordedTimeTracker timeTracker = new RecordedTimeTracker();
 
   /** The open connections that were told that this controller does not lead. */
   private final Set<PollConnection> redirectedConnections = new LinkedHashSet<>();
@@ -110,6 +112,10 @@ public final class ControllerCore {
   }
 
   public void applyCommand(Command command) {
+    if (command.recordsTime()) {
+      timeTracker.recordTime(command.timeMs(), Math.floorDiv(scheduler.getMonotonicNanos(), 1_000_000));
+    }
+
     boolean isAccepted = state.acceptsCommand(command);
     List<Change> changes = state.applyCommand(command);
     if (leadership != null) {
@@ -120,7 +126,7 @@ public final class ControllerCore {
   public void handleLeadershipGain() {
     handleLeadershipLoss();
     leadership = new Leadership(scheduler, environment, state, requestCounts);
-    leadership.startLeadership();
+    leadership.startLeadership(timeTracker);
     redirectedConnections.forEach(connection -> connection.sendReply(new PollReply.Elected()));
     redirectedConnections.clear();
   }

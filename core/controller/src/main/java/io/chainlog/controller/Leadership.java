@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.controller.retention.RecordedTimeTracker;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
@@ -121,10 +122,8 @@ final class Leadership {
     adminQueue = new AdminQueue(submitter, this::planCall);
   }
 
-  void startLeadership() {
-    if (environment.isLogCurrent() && !state.getSettings().restore().awaitsNodes()) {
-      clock.recordFailover();
-    }
+  void startLeadership(RecordedTimeTracker timeTracker) {
+    clock.setTimeTracker(timeTracker);
     submitStart(readClockMs());
     scheduler.schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MS), this::handleTick);
   }
@@ -270,11 +269,35 @@ final class Leadership {
         () -> {
           if (isConfirmed.getAsBoolean()) {
             adminQueue.addCall(call, callback, eventTimeMs);
-          } else {
+          } else if (hasEnded || submitter.getCommitTimeMs() <= nowMs) {
             callback.accept(NO_MAJORITY);
+          } else {
+            callback.accept(answerDuringSlowCommits(call, isConfirmed));
           }
         },
         nowMs);
+  }
+
+  /**
+   * The relaying node cannot wait for the no-op. A change still follows it, and a repetition of the
+   * call then gets the result.
+   */
+  private AdminResponse answerDuringSlowCommits(AdminCall call, BooleanSupplier isConfirmed) {
+    AdminOutcome outcome = planCall(call, eventTimeMs);
+    if (outcome.changes().isEmpty()) {
+      // A refusal would be final, although an earlier attempt may still commit.
+      return outcome.response() instanceof AdminResponse.Result ? outcome.response() : NO_MAJORITY;
+    }
+
+    delayedCalls.addAction(
+        isConfirmed,
+        () -> {
+          if (isConfirmed.getAsBoolean()) {
+            adminQueue.addCall(call, _ -> {}, eventTimeMs);
+          }
+        },
+        eventTimeMs);
+    return NO_MAJORITY;
   }
 
   /** Restored controllers would apply the former limits, unless a node knows that they changed. */
@@ -311,7 +334,7 @@ final class Leadership {
             request ->
                 guard.isHalted() && !(request instanceof AdminRequest.ReplaceController)
                     ? new HaltOperations(state, guard, nowMs)
-                        .planRequest(request, timeMs, environment::generateRandomLong)
+                        .planRequest(request, call.condition().baseRevision(), timeMs, environment::generateRandomLong)
                     : new AdminPlanner(
                             state,
                             getReconciler().getObserver(),

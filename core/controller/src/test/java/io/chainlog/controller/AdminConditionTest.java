@@ -105,6 +105,20 @@ class AdminConditionTest {
   }
 
   @Test
+  void appliesChangeAndAnswersItsRepetitionIfCommitsAreSlow() {
+    cluster.commitDelayMs = 1500;
+    cluster.runFor(3000);
+    var current = (AdminResponse.Revision) cluster.sendAdmin(new AdminRequest.GetRevision());
+    var slowCondition = new AdminCondition(7, current.revision(), current.timeMs() + 15_000);
+
+    cluster.sendAdmin(LIMIT, slowCondition);
+    cluster.runFor(2000);
+
+    assertThat(cluster.sendAdmin(LIMIT, slowCondition)).isInstanceOf(AdminResponse.Result.class);
+    assertThat(getRetentionBytes()).isPositive();
+  }
+
+  @Test
   void submitsNoChangeIfMajorityIsLostAtItsArrival() {
     cluster.commitDelayMs = 10_000;
     cluster.core.handleAdmin(new AdminCall(LIMIT, condition, ""), _ -> {});

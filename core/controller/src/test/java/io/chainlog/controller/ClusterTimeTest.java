@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.controller.retention.RecordedTimeTracker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ClusterTime;
@@ -250,17 +251,60 @@ class ClusterTimeTest {
         .isBetween(0L, 200L);
   }
 
-  @Test
-  void followsRecordedTimeAfterFailoverIfNoHostIsSteady() {
+  @ParameterizedTest
+  @CsvSource({"86400000, 0", "3600000, 65000", "-45000, 65000"})
+  void followsRecordedTimeAfterFailoverIfNoHostIsSteady(long skewMs, long rebootMs) {
     var cluster = new ModelCluster(2);
     cluster.runFor(3000);
     ModelNode node = cluster.nodes.getFirst();
-    node.clockSkewMs = DAY_MS;
+    node.clockSkewMs = skewMs;
 
-    cluster.replaceLeader(cluster.core.createSnapshot());
+    cluster.nodes.getLast().killProcess();
+    cluster.core.handleLeadershipGain();
+    cluster.runFor(rebootMs);
+    cluster.nodes.getLast().startProcess();
     cluster.runFor(3000);
 
     assertThat(cluster.scheduler.getWallClockMillis() - node.clusterTime.timeMs())
         .isBetween(0L, 200L);
+  }
+
+  @Test
+  void leavesTimePendingIfLeaderSharesSteppedClockOfOnlyRunningHost() {
+    var cluster = new ModelCluster(2);
+    long trueTimeMs = cluster.scheduler.getWallClockMillis();
+    NodeDescriptor absentNode = cluster.nodes.getLast().createPoll().node();
+    var tracker = new RecordedTimeTracker();
+    tracker.recordTime(trueTimeMs - 73_000, -73_000);
+    tracker.recordTime(trueTimeMs - 70_000, -70_000);
+    var clock =
+        new ClockEstimator(
+            () -> trueTimeMs + 100_000, () -> trueTimeMs - 70_000, () -> Stream.of(absentNode));
+    clock.setTimeTracker(tracker);
+    cluster.nodes.getFirst().clockSkewMs = 100_000;
+
+    clock.recordPoll(cluster.nodes.getFirst().createPoll(), 0);
+
+    assertThat(clock.getEstimate().getTime(0)).isEqualTo(ClusterTime.PENDING);
+    clock.recordPoll(cluster.nodes.getLast().createPoll(), 0);
+    assertThat(clock.getTimeMs(0)).isEqualTo(trueTimeMs);
+  }
+
+  @Test
+  void takesNoTimeFromReplayOfOldCommands() {
+    var cluster = new ModelCluster(2);
+    cluster.sendAdmin(new AdminRequest.CreateTopic(ModelCluster.TOPIC, 1, 2, 2, 0, 0));
+    cluster.runFor(10_000);
+    cluster.core.handleLeadershipLoss();
+    cluster.scheduler.skipTime(100_000);
+    ModelNode node = cluster.nodes.getFirst();
+    node.clockSkewMs = -100_000;
+
+    cluster.core = new ControllerCore(cluster.scheduler, cluster);
+    cluster.committedCommands.forEach(cluster.core::applyCommand);
+    cluster.core.handleLeadershipGain();
+    cluster.runFor(3000);
+
+    assertThat(node.clusterTime).isEqualTo(ClusterTime.PENDING);
   }
 }

@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.cluster.admin.AdminCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.CatalogRecord;
@@ -774,6 +775,127 @@ class RestoreTest {
 
     cluster.sendAdmin(new AdminRequest.DeclareNodeLost(tail.id, false));
     cluster.waitUntilWhole(10_000);
+  }
+
+  @Test
+  void raisesTopicGenerationAtEachRestoreOfAllDirectories() {
+    byte[] backup = cluster.core.createSnapshot();
+    var catalogs = cluster.nodes.stream().map(node -> node.catalog).toList();
+
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      long generation = getTopicGeneration();
+      cluster.nodes.forEach(ModelNode::killProcess);
+      cluster.restartControllers(backup);
+      for (ModelNode node : cluster.nodes) {
+        node.catalog = catalogs.get(cluster.nodes.indexOf(node));
+        node.replicas.values().forEach(replica -> replica.position = new LogPosition(1, 1000));
+        node.startProcess();
+      }
+      cluster.runFor(5000);
+
+      assertThat(cluster.getStatus().halt()).isEmpty();
+      assertThat(getTopicGeneration()).isGreaterThan(generation);
+    }
+  }
+
+  @Test
+  void keepsTopicGenerationIfOnlyControllersRestart() {
+    cluster.restartControllers(cluster.core.createSnapshot());
+    cluster.runFor(5000);
+
+    assertThat(cluster.getStatus().halt()).isEmpty();
+    assertThat(getTopicGeneration()).isZero();
+  }
+
+  private long getTopicGeneration() {
+    return cluster.nodes.getFirst().catalog.catalog().topicGeneration();
+  }
+
+  @Test
+  void refusesAdoptionThatGivesUpDirectoryThatItsPreviewKept() {
+    loseControllerDisks();
+    cluster.runFor(5000);
+    var preview = new AdminRequest.AdoptNodeState(List.of(), true);
+    var confirmation = new AdminRequest.AdoptNodeState(List.of(), false);
+    AdminCondition beforePreview = createCurrentCondition();
+    assertThat(cluster.sendAdmin(preview)).isInstanceOf(AdminResponse.Result.class);
+    AdminCondition afterPreview = createCurrentCondition();
+    ModelNode node = cluster.nodes.getFirst();
+    node.killProcess();
+    node.wipeDisk();
+    node.startProcess();
+    cluster.runFor(3000);
+
+    cluster.assertRefusal(cluster.sendAdmin(confirmation, beforePreview), "repeat the preview");
+    // The preview of another operator must not validate the earlier revision.
+    cluster.sendAdmin(preview);
+    cluster.assertRefusal(cluster.sendAdmin(confirmation, afterPreview), "repeat the preview");
+    assertThat(cluster.sendAdmin(confirmation, createCurrentCondition()))
+        .isInstanceOf(AdminResponse.Result.class);
+  }
+
+  @Test
+  void acceptsAdoptionWithRevisionFromBeforeItsPreview() {
+    loseControllerDisks();
+    cluster.runFor(5000);
+    AdminCondition condition = createCurrentCondition();
+    cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), true));
+
+    assertThat(cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false), condition))
+        .isInstanceOf(AdminResponse.Result.class);
+  }
+
+  private AdminCondition createCurrentCondition() {
+    var current = (AdminResponse.Revision) cluster.sendAdmin(new AdminRequest.GetRevision());
+    return new AdminCondition(0, current.revision(), 0);
+  }
+
+  @Test
+  void rejectsLostNodeWithDeletionThatRestoreHasUndone() {
+    restoreAllDirectoriesAfterDeletion(List.of(head, middle, tail));
+
+    spare.startProcess();
+    cluster.runFor(5000);
+
+    assertThat(spare.rejection).contains("a history that the cluster has left");
+    assertThat(cluster.getStatus().whole()).isTrue();
+  }
+
+  @Test
+  void refusesAdoptionOfDeletionThatRestoreHasUndone() {
+    CatalogRecord.Stored laterCatalog = restoreAllDirectoriesAfterDeletion(cluster.nodes);
+    spare.killProcess();
+    spare.catalog = laterCatalog;
+    spare.startProcess();
+    cluster.runFor(5000);
+
+    assertRefusal(ADOPT, "a history that the cluster has left");
+    spare.killProcess();
+    cluster.runFor(5000);
+    declareDownNodesLost();
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+    assertThat(cluster.listTopics()).hasSize(1);
+  }
+
+  /** Returns the catalog in which {@code spare} had the deletion. */
+  private CatalogRecord.Stored restoreAllDirectoriesAfterDeletion(List<ModelNode> restoredNodes) {
+    CatalogRecord.Stored backup = spare.catalog;
+    List.of(head, middle, tail).forEach(ModelNode::killProcess);
+    cluster.sendAdmin(new AdminRequest.DeleteTopic(ModelCluster.TOPIC, false));
+    cluster.runFor(500);
+    spare.killProcess();
+    CatalogRecord.Stored laterCatalog = spare.catalog;
+    if (restoredNodes.contains(spare)) {
+      spare.catalog = backup;
+    }
+
+    cluster.restartControllers(oldSnapshot);
+    restoredNodes.forEach(ModelNode::startProcess);
+    cluster.runFor(5000);
+    declareDownNodesLost();
+    cluster.waitUntilWhole(10_000);
+    return laterCatalog;
   }
 
   @Test

@@ -126,6 +126,7 @@ public final class AdminHistory {
     String json = AdminJson.encodeJson(request);
     return history.stream()
         .filter(change -> change.revision() > baseRevision)
+        .filter(change -> !change.subject().equals(AdoptionPreviews.SUBJECT))
         .filter(change -> !(isIdempotent(request) && change.request().equals(json)))
         .filter(
             change ->

@@ -64,6 +64,14 @@ final class ForkDetector {
                                 !getCatalog(newest).lineage().containsStamp(node.poll().stamp()))
                         .toList(),
                     "have another history than " + formatNodes(List.of(newest))));
+
+    List<Observation> outdatedNodes = suspects.stream().filter(this::hasTableContinuedWithout).toList();
+    // As in the checks above, a majority counts as the original.
+    if (!outdatedNodes.isEmpty() && 2 * outdatedNodes.size() <= voters.size()) {
+      throw AdminException.rejectState(
+          "the nodes %s have a history that the cluster has left, as after a restore, and their catalogs could delete its later entries; stop them and declare them lost"
+              .formatted(formatNodes(outdatedNodes)));
+    }
   }
 
   /**
@@ -78,6 +86,14 @@ final class ForkDetector {
                     .filter(voter -> getLineage(voter).containsLeadership(leadershipId))
                     .count()
             > voters.size();
+  }
+
+  /** Returns whether nodes with replicas have followed the table beyond the history of {@code node}. */
+  private boolean hasTableContinuedWithout(Observation node) {
+    return !state.getLineage().containsStamp(node.poll().stamp())
+        && voters.stream()
+            .filter(voter -> voter.conflict() == null && !voter.poll().replicas().isEmpty())
+            .anyMatch(voter -> !getLineage(node).containsStamp(voter.poll().stamp()));
   }
 
   private static Lineage getLineage(Observation node) {

@@ -23,7 +23,7 @@ public final class HaltOperations {
     this.nowMs = nowMs;
   }
 
-  public AdminOutcome planRequest(AdminRequest request, long clusterTimeMs, LongSupplier random) {
+  public AdminOutcome planRequest(AdminRequest request, long baseRevision, long clusterTimeMs, LongSupplier random) {
     boolean isCatalogMissing =
         observations.listObservations().stream()
             .anyMatch(observation -> observation.needsCatalog() && observation.isRecent(nowMs));
@@ -39,8 +39,17 @@ public final class HaltOperations {
           new ForkDetector(state, observations, nowMs).checkSingleHistory(adopt.trustedNodes());
           LogIdConflicts.checkTombstones(state, observations);
           LogIdConflicts.checkListedTopics(state, observations);
-          yield new Adoption(state, guard, nowMs)
-              .planAdoption(clusterTimeMs, random.getAsLong(), adopt.preview());
+          var previews = new AdoptionPreviews(state, observations.viewNodes(nowMs));
+          if (!adopt.preview()) {
+            previews.checkDirectories(baseRevision);
+          }
+
+          AdminOutcome outcome =
+              new Adoption(state, guard, nowMs)
+                  .planAdoption(clusterTimeMs, random.getAsLong(), adopt.preview());
+          yield adopt.preview()
+              ? new AdminOutcome(previews.planRecord(adopt, clusterTimeMs), outcome.response())
+              : outcome;
         }
         case AdminRequest.DeclareNodeLost lost -> planLoss(lost);
         default ->

@@ -26,7 +26,8 @@ record HistoryConflict(Kind kind, String description) {
         : description;
   }
 
-  static @Nullable HistoryConflict findConflict(ClusterState state, Poll poll) {
+  /** If the table {@code hasResumedWithoutNode}, the decisions that it lacks are another history. */
+  static @Nullable HistoryConflict findConflict(ClusterState state, Poll poll, boolean hasResumedWithoutNode) {
     String nodeId = poll.node().identity().nodeId();
     long clusterId = state.getSettings().clusterId();
     // An empty node may have joined the controllers before they adopted this cluster and its id.
@@ -47,6 +48,13 @@ record HistoryConflict(Kind kind, String description) {
           "node %s at %s has table version %d from a leader that these controllers do not know, as in a restored copy of the cluster"
               .formatted(nodeId, poll.node().clientAddress(), version));
     }
+    if (isStampForeign && hasResumedWithoutNode) {
+      return new HistoryConflict(
+          Kind.FORKED,
+          "node %s at %s has table version %d of a history that the cluster has left, as after a restore; save its entries with chainlog node dump, and start it with an empty data directory"
+              .formatted(nodeId, poll.node().clientAddress(), version));
+    }
+
     if (isStampForeign || version > state.getTableVersion()) {
       return new HistoryConflict(
           Kind.NEWER,

@@ -119,8 +119,9 @@ public final class StaleStateGuard {
       Supplier<List<ControllerStatus>> controllers,
       long nowMs) {
     NodeIdentity identity = poll.node().identity();
-    HistoryConflict conflict = HistoryConflict.findConflict(state, poll);
     boolean wasHalted = isHalted();
+    HistoryConflict conflict =
+        HistoryConflict.findConflict(state, poll, !wasHalted && mayHaveMissedHalt(identity));
     if (conflict == null) {
       consistentNodeIds.add(identity.nodeId());
       foreignNodes.remove(identity.nodeId());
@@ -166,6 +167,15 @@ public final class StaleStateGuard {
             .anyMatch(node -> node.isRecent(nowMs) && !node.poll().replicas().isEmpty());
   }
 
+  /** A halt ends only after it has compared every expected data directory with the table. */
+  private boolean mayHaveMissedHalt(NodeIdentity identity) {
+    NodeRecord node = state.findNode(identity.nodeId());
+    return restore.minAdminRevision() != 0
+        && (node == null
+            || node.presence() != NodeRecord.Presence.EXPECTED
+            || node.getIdentity().storageId() != identity.storageId());
+  }
+
   /** Returns whether the process may be the node that the table means, and not a copy of it. */
   private boolean mayBeOriginal(NodeDescriptor process) {
     NodeRecord node = state.findNode(process.identity().nodeId());
@@ -187,6 +197,7 @@ public final class StaleStateGuard {
           restore.confirmTable(
               isRestored() ? restoreId : restore.restoreId(),
               observations.computeMinLogId(state.getNextLogId()),
+ computeTopicGeneration(nowMs, clusterTimeMs),
               clusterTimeMs);
     }
     if (next.equals(restore)) {
@@ -198,6 +209,17 @@ public final class StaleStateGuard {
       new AdminHistory(state).planPreviewExpiry(clusterTimeMs).ifPresent(changes::add);
     }
     return changes;
+  }
+
+  /**
+   * Restarted nodes may be from the same backup as the table. Running clients can then have log ids
+   * that will be issued again, and a generation that a counter alone would repeat.
+   */
+  private long computeTopicGeneration(long nowMs, long clusterTimeMs) {
+    List<NodeView> nodes = observations.viewNodes(nowMs).stream().filter(NodeView::isLive).toList();
+    return 2 * nodes.stream().filter(node -> node.hasTable(1)).count() > nodes.size()
+        ? restore.topicGeneration()
+        : Math.max(restore.topicGeneration() + 1, clusterTimeMs);
   }
 
   /**

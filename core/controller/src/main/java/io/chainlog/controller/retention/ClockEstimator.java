@@ -70,7 +70,7 @@ public final class ClockEstimator {
   private final LongSupplier recordedTime;
   private final Supplier<Stream<NodeDescriptor>> expectedNodes;
   private Estimate estimate = Estimate.UNKNOWN;
-  private boolean followsFailover;
+  private RecordedTimeTracker timeTracker = new RecordedTimeTracker();
   private long updateTimeMs;
   private long firstSampleTimeMs;
   private Set<String> skewedProcesses = Set.of();
@@ -88,9 +88,9 @@ public final class ClockEstimator {
     this.wallClock = wallClock;
   }
 
-  /** States that most controllers have kept running, so that the recorded time is recent. */
-  public void recordFailover() {
-    followsFailover = true;
+  /** Adds what this process has learned under earlier leaders. */
+  public void setTimeTracker(RecordedTimeTracker timeTracker) {
+    this.timeTracker = timeTracker;
   }
 
   public void recordPoll(Poll poll, long nowMs) {
@@ -212,6 +212,15 @@ public final class ClockEstimator {
     long medianMs = findMedian(votes);
     long disagreementMs = votes.get(votes.size() / 2) - medianMs;
     int hostCount = Math.min(offsetsByHost.size(), ClusterTime.QUORUM);
+    // The leader may run on the only polling host, so their agreement proves no step of the time.
+    if (hostCount == 1
+        && isHostMissing
+        && votes.stream().allMatch(this::contradictsTrackedTime)
+        && findSteadyVote() == null) {
+      estimate = Estimate.PENDING;
+      return;
+    }
+
     Long selectedMs = null;
     if (disagreementMs > ClusterTime.MAX_SKEW_MS && hostCount < ClusterTime.QUORUM) {
       if (hostCount == 2) {
@@ -257,15 +266,25 @@ public final class ClockEstimator {
             steadyVotes, Comparator.comparingLong(vote -> Math.abs(vote - referenceMs)));
       }
     }
+    Long steadyVote = findSteadyVote();
+    if (steadyVote != null) {
+      return steadyVote;
+    }
+
+    List<Long> trackedVotes = votes.stream().filter(vote -> !contradictsTrackedTime(vote)).toList();
+    if (trackedVotes.size() < votes.size()) {
+      return trackedVotes.isEmpty() ? null : trackedVotes.getFirst();
+    }
+
     // After an outage of unknown duration, the recorded time can refute only the earlier clock.
     long recordedOffsetMs = recordedTime.getAsLong() - nowMs;
     List<Long> plausibleVotes = filterVotes(votes, recordedOffsetMs, SAMPLE_EXPIRY_MS);
-    Long steadyVote = findSteadyVote();
-    return steadyVote == null
-            && plausibleVotes.size() == 1
-            && (followsFailover || plausibleVotes.contains(votes.getLast()))
-        ? plausibleVotes.getFirst()
-        : steadyVote;
+    return plausibleVotes.equals(List.of(votes.getLast())) ? votes.getLast() : null;
+  }
+
+  private boolean contradictsTrackedTime(long voteMs) {
+    Long trackedOffsetMs = timeTracker.findOffsetMs();
+    return trackedOffsetMs != null && Math.abs(voteMs - trackedOffsetMs) > MAX_DISAGREEMENT_MS;
   }
 
   /** Returns the vote of the only host that has kept pace with the time of earlier leaders. */

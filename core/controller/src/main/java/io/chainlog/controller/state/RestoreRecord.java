@@ -9,8 +9,8 @@ import java.util.stream.Stream;
  *
  * @param restoreId the last restore after which the table was compared with all nodes, or 0
  * @param newerState what a node knows beyond the table, or empty; only an adoption clears it
- * @param topicGeneration increases with each adoption, after which a topic name may denote other
- *     logs
+ * @param topicGeneration increases with each adoption and each restart of the whole cluster, after
+ *     which a topic name may denote other logs
  * @param baseEpoch every running epoch since the last adoption or cold start is higher, and no lost
  *     decision's epoch is
  * @param minLogId new logs get no lower id, because a lost decision may have issued it
@@ -39,11 +39,11 @@ public record RestoreRecord(
   public static final RestoreRecord NONE =
       new RestoreRecord(0, "", 0, 0, 0, false, List.of(), 0, List.of(), 0);
 
-  public RestoreRecord confirmTable(long confirmedRestoreId, int nextLogId, long clusterTimeMs) {
+  public RestoreRecord confirmTable(long confirmedRestoreId, int nextLogId, long nextTopicGeneration, long clusterTimeMs) {
     return new RestoreRecord(
         confirmedRestoreId,
         newerState,
-        topicGeneration,
+        nextTopicGeneration,
         baseEpoch,
         nextLogId,
         false,

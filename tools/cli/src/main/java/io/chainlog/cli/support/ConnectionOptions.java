@@ -116,8 +116,9 @@ public final class ConnectionOptions {
     AdminResponse.Result result;
     try {
       result = admin.sendChange(request, base);
-      // This preview takes a revision if it outdates an earlier one, and must print the new one.
-      if (request instanceof AdminRequest.AcceptDataLoss loss && loss.preview()) {
+      // These previews can take a revision, and must print the new one.
+      if ((request instanceof AdminRequest.AcceptDataLoss loss && loss.preview())
+          || (request instanceof AdminRequest.AdoptNodeState adoption && adoption.preview())) {
         base = admin.fetchRevision();
         result = admin.sendChange(request, base);
       }
