@@ -255,6 +255,7 @@ class ClusterTimeTest {
   @CsvSource({"86400000, 0", "3600000, 65000", "-45000, 65000"})
   void followsRecordedTimeAfterFailoverIfNoHostIsSteady(long skewMs, long rebootMs) {
     var cluster = new ModelCluster(2);
+    cluster.sendAdmin(new AdminRequest.CreateTopic(ModelCluster.TOPIC, 1, 2, 2, 0, 0));
     cluster.runFor(3000);
     ModelNode node = cluster.nodes.getFirst();
     node.clockSkewMs = skewMs;

@@ -89,6 +89,13 @@ class ShortChainScenarioTest extends LoadScenario {
     runFor(3_000);
     cluster.getNodes().forEach(SimulatedNode::crashProcess);
     runFor(200_000);
+    // A controller that has kept running would remember the cluster time, and break the tie.
+    for (var controller : cluster.getConsensus().getControllers()) {
+      controller.crashProcess(true);
+      controller.startProcess();
+      runFor(3_000);
+    }
+
     cluster.getConsensus().getLeader().crashProcess(true);
     runFor(3_000);
 
@@ -99,6 +106,25 @@ class ShortChainScenarioTest extends LoadScenario {
 
     cluster.getNodes().forEach(SimulatedNode::startProcess);
     assertThat(appendEntry(createRequestId())).isPositive();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void stampsEntriesOfHeadWithFastClockWithTimeThatNewLeaderRemembers() {
+    startChain(2);
+    cluster.addNode();
+    runFor(3_000);
+    long earlierTimestampMs = getReplica(nodeB).getLastTimestampMs();
+    cluster.getNodes().forEach(SimulatedNode::crashProcess);
+    runFor(200_000);
+    cluster.getConsensus().getLeader().crashProcess(true);
+    runFor(3_000);
+
+    nodeA.setWallClockStepMs(TimeUnit.DAYS.toMillis(1));
+    List.of(nodeA, nodeB).forEach(SimulatedNode::startProcess);
+    appendEntries(1);
+
+    assertThat(getReplica(nodeB).getLastTimestampMs() - earlierTimestampMs)
+        .isBetween(200_000L, 220_000L);
   }
 
   /** A rebuilt directory has replicas and no cluster id. */
