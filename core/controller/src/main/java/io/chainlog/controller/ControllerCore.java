@@ -1,6 +1,5 @@
 package io.chainlog.controller;
 
-import io.chainlog.controller.retention.RecordedTimeTracker;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.admin.AdminCall;
@@ -8,6 +7,7 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.controller.admin.RequestCounts;
+import io.chainlog.controller.retention.RecordedTimeTracker;
 import io.chainlog.controller.session.PollConnection;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
@@ -113,7 +113,8 @@ public final class ControllerCore {
 
   public void applyCommand(Command command) {
     if (command.recordsTime()) {
-      timeTracker.recordTime(command.timeMs(), Math.floorDiv(scheduler.getMonotonicNanos(), 1_000_000));
+      timeTracker.recordTime(
+          command.timeMs(), Math.floorDiv(scheduler.getMonotonicNanos(), 1_000_000));
     }
 
     boolean isAccepted = state.acceptsCommand(command);

@@ -1,6 +1,5 @@
 package io.chainlog.controller;
 
-import io.chainlog.controller.retention.RecordedTimeTracker;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
@@ -19,6 +18,7 @@ import io.chainlog.controller.admin.StatusBuilder;
 import io.chainlog.controller.admin.TablePropagation;
 import io.chainlog.controller.admin.TopicOperations;
 import io.chainlog.controller.retention.ClockEstimator;
+import io.chainlog.controller.retention.RecordedTimeTracker;
 import io.chainlog.controller.retention.RetentionRules;
 import io.chainlog.controller.session.NodeRegistry;
 import io.chainlog.controller.session.PollConnection;
@@ -334,7 +334,11 @@ final class Leadership {
             request ->
                 guard.isHalted() && !(request instanceof AdminRequest.ReplaceController)
                     ? new HaltOperations(state, guard, nowMs)
-                        .planRequest(request, call.condition().baseRevision(), timeMs, environment::generateRandomLong)
+                        .planRequest(
+                            request,
+                            call.condition().baseRevision(),
+                            timeMs,
+                            environment::generateRandomLong)
                     : new AdminPlanner(
                             state,
                             getReconciler().getObserver(),

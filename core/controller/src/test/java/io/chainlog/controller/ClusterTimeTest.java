@@ -1,6 +1,5 @@
 package io.chainlog.controller;
 
-import io.chainlog.controller.retention.RecordedTimeTracker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ClusterTime;
@@ -8,6 +7,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.controller.retention.ClockEstimator;
+import io.chainlog.controller.retention.RecordedTimeTracker;
 import io.chainlog.testkit.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;

@@ -1,12 +1,12 @@
 package io.chainlog.controller;
 
-import io.chainlog.cluster.admin.AdminCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;

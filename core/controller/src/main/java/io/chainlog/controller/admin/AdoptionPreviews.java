@@ -48,7 +48,9 @@ final class AdoptionPreviews {
   void checkDirectories(long baseRevision) {
     for (AdminChange change : state.getAdminChanges().reversed()) {
       // AdminHistory reports any other change after baseRevision as the conflict.
-      if (baseRevision == 0 || change.revision() < baseRevision || !change.subject().equals(SUBJECT)) {
+      if (baseRevision == 0
+          || change.revision() < baseRevision
+          || !change.subject().equals(SUBJECT)) {
         return;
       }
 

@@ -65,7 +65,8 @@ final class ForkDetector {
                         .toList(),
                     "have another history than " + formatNodes(List.of(newest))));
 
-    List<Observation> outdatedNodes = suspects.stream().filter(this::hasTableContinuedWithout).toList();
+    List<Observation> outdatedNodes =
+        suspects.stream().filter(this::hasTableContinuedWithout).toList();
     // As in the checks above, a majority counts as the original.
     if (!outdatedNodes.isEmpty() && 2 * outdatedNodes.size() <= voters.size()) {
       throw AdminException.rejectState(
@@ -88,7 +89,9 @@ final class ForkDetector {
             > voters.size();
   }
 
-  /** Returns whether nodes with replicas have followed the table beyond the history of {@code node}. */
+  /**
+   * Returns whether nodes with replicas have followed the table beyond the history of {@code node}.
+   */
   private boolean hasTableContinuedWithout(Observation node) {
     return !state.getLineage().containsStamp(node.poll().stamp())
         && voters.stream()

@@ -23,7 +23,8 @@ public final class HaltOperations {
     this.nowMs = nowMs;
   }
 
-  public AdminOutcome planRequest(AdminRequest request, long baseRevision, long clusterTimeMs, LongSupplier random) {
+  public AdminOutcome planRequest(
+      AdminRequest request, long baseRevision, long clusterTimeMs, LongSupplier random) {
     boolean isCatalogMissing =
         observations.listObservations().stream()
             .anyMatch(observation -> observation.needsCatalog() && observation.isRecent(nowMs));

@@ -26,8 +26,11 @@ record HistoryConflict(Kind kind, String description) {
         : description;
   }
 
-  /** If the table {@code hasResumedWithoutNode}, the decisions that it lacks are another history. */
-  static @Nullable HistoryConflict findConflict(ClusterState state, Poll poll, boolean hasResumedWithoutNode) {
+  /**
+   * If the table {@code hasResumedWithoutNode}, the decisions that it lacks are another history.
+   */
+  static @Nullable HistoryConflict findConflict(
+      ClusterState state, Poll poll, boolean hasResumedWithoutNode) {
     String nodeId = poll.node().identity().nodeId();
     long clusterId = state.getSettings().clusterId();
     // An empty node may have joined the controllers before they adopted this cluster and its id.

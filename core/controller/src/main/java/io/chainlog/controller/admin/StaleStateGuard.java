@@ -197,7 +197,7 @@ public final class StaleStateGuard {
           restore.confirmTable(
               isRestored() ? restoreId : restore.restoreId(),
               observations.computeMinLogId(state.getNextLogId()),
- computeTopicGeneration(nowMs, clusterTimeMs),
+              computeTopicGeneration(nowMs, clusterTimeMs),
               clusterTimeMs);
     }
     if (next.equals(restore)) {

@@ -39,7 +39,8 @@ public record RestoreRecord(
   public static final RestoreRecord NONE =
       new RestoreRecord(0, "", 0, 0, 0, false, List.of(), 0, List.of(), 0);
 
-  public RestoreRecord confirmTable(long confirmedRestoreId, int nextLogId, long nextTopicGeneration, long clusterTimeMs) {
+  public RestoreRecord confirmTable(
+      long confirmedRestoreId, int nextLogId, long nextTopicGeneration, long clusterTimeMs) {
     return new RestoreRecord(
         confirmedRestoreId,
         newerState,
