@@ -112,6 +112,28 @@ class SlowLinkScenarioTest extends LoadScenario {
 
   @RepeatedTest(LOAD_SEED_COUNT)
   void removesSlowMemberAfterABurstHasSaturatedAllLinks() {
+    SimulatedNode slowMember = limitSecondMemberAfterBurst();
+
+    assertThat(runBulkLoad(100_000)).as("removed members").contains(slowMember);
+  }
+
+  /** One test covers all seeds, because only some of them fail. */
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "slow-uplink", message = "commits of 100 appends")
+  void recoversThroughputAfterUplinkOfMiddleBecomesSlow() {
+    for (int seed = 1; seed <= 25; seed++) {
+    loop = new EventLoop(seed, null);
+    limitSecondMemberAfterBurst();
+    runBulkLoad(100_000);
+    long commitOffset = log.getCommitOffset();
+
+    runBulkLoad(100_000);
+
+    assertThat(log.getCommitOffset() - commitOffset).as("commits of 100 appends, seed=%d", seed).isGreaterThan(70);
+}
+  }
+
+  private SimulatedNode limitSecondMemberAfterBurst() {
     startChain(4);
     warmUp();
     cluster.getNodes().forEach(node -> network.setBandwidth(node.getName(), 4_000_000));
@@ -120,8 +142,7 @@ class SlowLinkScenarioTest extends LoadScenario {
     assertThat(getMembers()).hasSizeGreaterThan(2);
     SimulatedNode slowMember = getMembers().get(1);
     network.setBandwidth(slowMember.getName(), 1_000_000);
-
-    assertThat(runBulkLoad(100_000)).as("removed members").contains(slowMember);
+    return slowMember;
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
