@@ -122,15 +122,17 @@ class SlowLinkScenarioTest extends LoadScenario {
   @ExpectedFailure(bug = "slow-uplink", message = "commits of 100 appends")
   void recoversThroughputAfterUplinkOfMiddleBecomesSlow() {
     for (int seed = 1; seed <= 25; seed++) {
-    loop = new EventLoop(seed, null);
-    limitSecondMemberAfterBurst();
-    runBulkLoad(100_000);
-    long commitOffset = log.getCommitOffset();
+      loop = new EventLoop(seed, null);
+      limitSecondMemberAfterBurst();
+      runBulkLoad(100_000);
+      long commitOffset = log.getCommitOffset();
 
-    runBulkLoad(100_000);
+      runBulkLoad(100_000);
 
-    assertThat(log.getCommitOffset() - commitOffset).as("commits of 100 appends, seed=%d", seed).isGreaterThan(70);
-}
+      assertThat(log.getCommitOffset() - commitOffset)
+          .as("commits of 100 appends, seed=%d", seed)
+          .isGreaterThan(70);
+    }
   }
 
   private SimulatedNode limitSecondMemberAfterBurst() {
