@@ -215,6 +215,12 @@ public final class ChainlogClient implements AutoCloseable {
     return handle.callCore(core -> core.getOffsetRangeFromMember(address, log));
   }
 
+  /** Returns the offset to which a size limit of {@code byteCount} would trim the log now. */
+  public CompletableFuture<Long> findOffsetBySize(LogName log, long byteCount) {
+    Arguments.checkNonNegative("byteCount", byteCount);
+    return handle.callCore(core -> core.findOffsetBySize(log, byteCount));
+  }
+
   /** Returns the first offset appended at or after {@code timestampMs}, else the latest offset. */
   public CompletableFuture<Long> findOffsetByTime(LogName log, long timestampMs) {
     return handle.callCore(core -> core.findOffsetByTime(log, timestampMs));

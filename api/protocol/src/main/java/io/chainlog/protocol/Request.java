@@ -104,6 +104,9 @@ public sealed interface Request {
   /** Answered by the first offset with this timestamp or a later one, else the latest offset. */
   record FindTimestamp(int correlationId, int logId, long timestampMs) implements LogRequest {}
 
+  /** Answered by the offset to which a size limit of {@code byteCount} would trim the log. */
+  record FindSizeBoundary(int correlationId, int logId, long byteCount) implements LogRequest {}
+
   /** Answered by the client's highest committed request id, or -1. */
   record GetHighestRequestId(int correlationId, int logId, String clientId) implements LogRequest {}
 

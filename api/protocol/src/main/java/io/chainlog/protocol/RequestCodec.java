@@ -44,6 +44,7 @@ public final class RequestCodec {
   private static final int GRANT_CREDIT = 12;
   private static final int UNSUBSCRIBE = 13;
   private static final int ADMIN = 14;
+  private static final int FIND_SIZE_BOUNDARY = 15;
   private static final int WATCH_ROUTE = 40;
   private static final int REPORT_LATE_APPEND = 41;
 
@@ -99,6 +100,8 @@ public final class RequestCodec {
           .writeInt(read.maxBytes());
     } else if (request instanceof Request.GetOffsetRange range) {
       beginLogFrame(output, GET_OFFSET_RANGE, range);
+    } else if (request instanceof Request.FindSizeBoundary find) {
+      beginLogFrame(output, FIND_SIZE_BOUNDARY, find).writeLong(find.byteCount());
     } else if (request instanceof Request.FindTimestamp find) {
       beginLogFrame(output, FIND_TIMESTAMP, find).writeLong(find.timestampMs());
     } else if (request instanceof Request.GetHighestRequestId highest) {
@@ -172,6 +175,7 @@ public final class RequestCodec {
       case READ ->
           new Request.Read(id, frame.readInt(), frame.readLong(), frame.readInt(), frame.readInt());
       case GET_OFFSET_RANGE -> new Request.GetOffsetRange(id, frame.readInt());
+      case FIND_SIZE_BOUNDARY -> new Request.FindSizeBoundary(id, frame.readInt(), frame.readLong());
       case FIND_TIMESTAMP -> new Request.FindTimestamp(id, frame.readInt(), frame.readLong());
       case GET_HIGHEST_REQUEST_ID ->
           new Request.GetHighestRequestId(id, frame.readInt(), readString(frame));

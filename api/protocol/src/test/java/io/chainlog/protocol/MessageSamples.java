@@ -48,6 +48,7 @@ final class MessageSamples {
         new Request.AppendGroup(id, logId, random.nextLong(), createEntry()),
         new Request.Read(id, logId, random.nextLong(), random.nextInt(), random.nextInt()),
         new Request.GetOffsetRange(id, logId),
+        new Request.FindSizeBoundary(id, logId, random.nextLong()),
         new Request.FindTimestamp(id, logId, random.nextLong()),
         new Request.GetHighestRequestId(id, logId, createText()),
         new Request.FindRequest(id, logId, createText(), random.nextLong()),

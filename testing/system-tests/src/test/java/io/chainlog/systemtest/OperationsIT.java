@@ -71,6 +71,22 @@ final class OperationsIT {
   }
 
   @Test
+  void previewsSizeLimitForEntriesOfDifferentSizes() {
+    cli.runCommand("topic create mixed --logs 1").assertSuccess();
+    cli.runCommand("append --topic mixed --log 0", createInput(100)).assertSuccess();
+    cli.runCommand("append --topic mixed --log 0", ("x".repeat(600_000) + "\n").repeat(2))
+        .assertSuccess();
+
+    createWait("the status of all entries")
+        .until(
+            () -> cli.runCommand("topic set-retention mixed --retention-size 1200000").output(),
+            preview -> preview.contains("of its 102 entries"));
+
+    assertThat(cli.runCommand("topic set-retention mixed --retention-size 1200000").output())
+        .contains("About 100 of its 102 entries");
+  }
+
+  @Test
   void trimsBySizeAndByAge() {
     String input = ("x".repeat(1000) + "\n").repeat(5000);
     cli.runCommand("topic create sized --logs 1 --retention-size 1MB").assertSuccess();

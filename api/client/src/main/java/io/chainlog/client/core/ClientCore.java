@@ -158,6 +158,10 @@ public final class ClientCore {
     return queryOffsetRange(log, state -> targetAddress(address, state));
   }
 
+  public CompletableFuture<Long> findOffsetBySize(LogName log, long byteCount) {
+    return queryValue(log, (id, logId) -> new Request.FindSizeBoundary(id, logId, byteCount));
+  }
+
   public CompletableFuture<Long> findOffsetByTime(LogName log, long timestampMs) {
     return queryValue(log, (id, logId) -> new Request.FindTimestamp(id, logId, timestampMs));
   }

@@ -78,6 +78,7 @@ final class ReadQueries {
               new Response.OffsetRange(correlationId, log.getStartOffset(), log.getCommitOffset()));
       case Request.GetHighestRequestId query -> findHighestRequestId(connection, query);
       case Request.FindRequest query -> findRequest(connection, query);
+      case Request.FindSizeBoundary query -> findSizeBoundary(connection, query);
       case Request.FindTimestamp query -> findTimestamp(connection, query);
       default -> refusals.refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
     }
@@ -212,6 +213,20 @@ final class ReadQueries {
                     refusals.refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
               }
             });
+  }
+
+  private void findSizeBoundary(ClientConnection connection, Request.FindSizeBoundary query) {
+    if (!beginDiskQuery(connection, query.correlationId())) {
+      return;
+    }
+    log.findSizeBoundary(
+        query.byteCount(),
+        offset -> {
+          diskQueryCount--;
+          connection.sendResponse(
+              new Response.QueryResult(
+                  query.correlationId(), Math.min(offset, log.getCommitOffset())));
+        });
   }
 
   private void findTimestamp(ClientConnection connection, Request.FindTimestamp query) {

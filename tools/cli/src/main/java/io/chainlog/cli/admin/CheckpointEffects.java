@@ -26,7 +26,7 @@ final class CheckpointEffects {
     return describeDeletion(client, log::equals, _ -> offset, "up to");
   }
 
-  /** A limit of 0 is no limit. The effect of a size is estimated from the log's mean entry size. */
+  /** A limit of 0 is no limit. The deleted bytes are estimated from the log's mean entry size. */
   static List<String> describeRetention(
       ConnectionOptions connection, String topic, long retentionBytes, long retentionMs) {
     if (retentionBytes == 0 && retentionMs == 0) {
@@ -63,14 +63,12 @@ final class CheckpointEffects {
       if (log.topic().equals(topic) && log.commitOffset() > log.startOffset()) {
         var name = new LogName(topic, log.log());
         long storedCount = log.commitOffset() - log.startOffset();
-        double retainedFraction =
-            retentionBytes == 0 ? 1 : Math.min(1, (double) retentionBytes / log.storedBytes());
-        long offset =
-            Math.clamp(
-                retentionMs == 0 ? 0 : findAgeOffset(client, name, retentionMs),
-                log.commitOffset() - Math.round(storedCount * retainedFraction),
-                log.commitOffset());
-        trimOffsets.put(name, offset);
+        long sizeOffset =
+            retentionBytes == 0 ? 0 : awaitResult(client.findOffsetBySize(name, retentionBytes));
+        long ageOffset = retentionMs == 0 ? 0 : findAgeOffset(client, name, retentionMs);
+        long trimOffset = Math.max(log.startOffset(), Math.max(sizeOffset, ageOffset));
+        long offset = Math.min(trimOffset, log.commitOffset());
+        trimOffsets.put(name, trimOffset);
         entryCount += storedCount;
         deletedCount += offset - log.startOffset();
         deletedBytes +=

@@ -25,19 +25,31 @@ record ReplicaComparison(
   private static final long PROGRESS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
   static ReplicaComparison compareReplicas(ChainlogClient client, LogName log) {
-    LogRange range = awaitResult(client.getOffsetRange(log));
+    return compareRange(client, log, awaitResult(client.getOffsetRange(log)));
+  }
+
+  /** If a trim overtakes the comparison, the result starts after the trimmed entries. */
+  static ReplicaComparison compareRange(ChainlogClient client, LogName log, LogRange range) {
     List<String> members = awaitResult(client.getRoutes(log.topic())).get(log.index()).addresses();
     if (members.size() < 2) {
       throw new CommandException("nothing to compare: the serving members are " + members);
     }
     long startNs = System.nanoTime();
     long nextProgressNs = startNs + PROGRESS_INTERVAL_NS;
-    long offset = range.startOffset();
+    long startOffset = range.startOffset();
+    long offset = startOffset;
     while (offset < range.latestOffset()) {
       List<List<LogEntry>> copies;
       try {
         copies = readCopies(client, log, members, offset, range.latestOffset());
       } catch (ChainlogException error) {
+        if (error.getErrorCode() == ErrorCode.OFFSET_TRIMMED) {
+          startOffset = findCommonStartOffset(client, log, members);
+          if (startOffset > offset) {
+            offset = startOffset;
+            continue;
+          }
+        }
         if (error.getErrorCode() != ErrorCode.OFFSET_LOST) {
           throw error;
         }
@@ -47,18 +59,18 @@ record ReplicaComparison(
       int entryCount = copies.stream().mapToInt(List::size).min().orElseThrow();
       for (int index = 0; index < entryCount; index++, offset++) {
         if (!areIdentical(copies, index)) {
-          return new ReplicaComparison(members, range.startOffset(), offset, false);
+          return new ReplicaComparison(members, startOffset, offset, false);
         }
       }
       if (entryCount == 0) {
-        return new ReplicaComparison(members, range.startOffset(), offset, false);
+        return new ReplicaComparison(members, startOffset, offset, false);
       }
       if (System.nanoTime() - nextProgressNs > 0) {
         nextProgressNs += PROGRESS_INTERVAL_NS;
         printProgress(range, offset, System.nanoTime() - startNs);
       }
     }
-    return new ReplicaComparison(members, range.startOffset(), offset, true);
+    return new ReplicaComparison(members, startOffset, offset, true);
   }
 
   String formatSummary() {
@@ -67,6 +79,14 @@ record ReplicaComparison(
         ? "%d entries from offset %d are identical on %s"
             .formatted(endOffset - startOffset, startOffset, addresses)
         : "the replicas on %s differ at offset %d".formatted(addresses, endOffset);
+  }
+
+  private static long findCommonStartOffset(
+      ChainlogClient client, LogName log, List<String> members) {
+    return members.stream()
+        .mapToLong(member -> awaitResult(client.getOffsetRangeFromMember(member, log)).startOffset())
+        .max()
+        .orElseThrow();
   }
 
   private static List<List<LogEntry>> readCopies(
