@@ -175,7 +175,8 @@ public final class RequestCodec {
       case READ ->
           new Request.Read(id, frame.readInt(), frame.readLong(), frame.readInt(), frame.readInt());
       case GET_OFFSET_RANGE -> new Request.GetOffsetRange(id, frame.readInt());
-      case FIND_SIZE_BOUNDARY -> new Request.FindSizeBoundary(id, frame.readInt(), frame.readLong());
+      case FIND_SIZE_BOUNDARY ->
+          new Request.FindSizeBoundary(id, frame.readInt(), frame.readLong());
       case FIND_TIMESTAMP -> new Request.FindTimestamp(id, frame.readInt(), frame.readLong());
       case GET_HIGHEST_REQUEST_ID ->
           new Request.GetHighestRequestId(id, frame.readInt(), readString(frame));

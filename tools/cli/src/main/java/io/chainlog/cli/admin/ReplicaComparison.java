@@ -84,7 +84,8 @@ record ReplicaComparison(
   private static long findCommonStartOffset(
       ChainlogClient client, LogName log, List<String> members) {
     return members.stream()
-        .mapToLong(member -> awaitResult(client.getOffsetRangeFromMember(member, log)).startOffset())
+        .mapToLong(
+            member -> awaitResult(client.getOffsetRangeFromMember(member, log)).startOffset())
         .max()
         .orElseThrow();
   }

@@ -2,23 +2,23 @@ package io.chainlog.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
-import io.chainlog.client.NewEntry;
-import io.chainlog.protocol.Header;
-import io.chainlog.protocol.RecordBatch;
-import java.nio.ByteBuffer;
-import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogRange;
+import io.chainlog.client.NewEntry;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalClusterOptions;
+import io.chainlog.protocol.Header;
+import io.chainlog.protocol.RecordBatch;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
