@@ -199,6 +199,35 @@ final class CheckpointListingIT {
   }
 
   @Test
+  void listsOffsetsIfTheGroupsExceedTheCacheLimit() throws IOException {
+    // Each summary counts 1,407 bytes, and the limit is 16 MiB.
+    byte[] json =
+        """
+        {"groupId":"%s","writerId":1,"generation":1,"protocolType":"%s","protocolName":"",
+        "leaderId":"","members":[]}
+        """
+            .formatted("g".repeat(1024), "p".repeat(255))
+            .getBytes(UTF_8);
+    var registers = new CheckpointTopic(client, CheckpointStore.DEFAULT_TOPIC);
+    for (int startIndex = 0; startIndex < 12_500; startIndex += 250) {
+      IntStream.range(startIndex, startIndex + 250)
+          .mapToObj(
+              index -> registers.writeRegister("large-" + index + ":group", 0, json, List.of()))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    new CheckpointStore(client).saveOffset("small", LOG, 2).join();
+
+    assertThat(
+            fetchOffset(new OffsetFetchRequestData().setGroupId("small").setTopics(null))
+                .committedOffset())
+        .isEqualTo(2);
+    assertThat(callApi(new ListGroupsRequestData(), 0, new ListGroupsResponseData()).errorCode())
+        .as("error of a listing above the limit")
+        .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+  }
+
+  @Test
   void describesGroupsWithoutAScanForEachRequest() throws IOException {
     // Each scan logs one warning for this value.
     new CheckpointTopic(client, CheckpointStore.DEFAULT_TOPIC)

@@ -26,6 +26,7 @@ public final class RegisterScan<V> {
   private final ToLongFunction<V> byteCounter;
   private final long maxBytes;
   private final AtomicLong heldBytes = new AtomicLong();
+  private volatile boolean hasExceededLimit;
 
   /**
    * The listing fails with {@code OVERLOADED} if it exceeds an eighth of the heap.
@@ -56,6 +57,11 @@ public final class RegisterScan<V> {
     return new RegisterScan<>(filter, (clientId, entry) -> true, value -> 0);
   }
 
+  /** Distinguishes the memory limit from a node that answers {@code OVERLOADED}. */
+  public boolean hasExceededLimit() {
+    return hasExceededLimit;
+  }
+
   /** Stores {@code value}, which is empty if it is lost, within the memory limit. */
   void replaceValue(Map<String, Optional<V>> values, String clientId, Optional<V> value) {
     recordReplacement(
@@ -67,6 +73,7 @@ public final class RegisterScan<V> {
   void recordReplacement(String clientId, @Nullable V previous, @Nullable V next) {
     long addedBytes = countBytes(next) - countBytes(previous);
     if (heldBytes.addAndGet(addedBytes) > maxBytes && addedBytes > 0) {
+      hasExceededLimit = true;
       throw new ChainlogException(
           ErrorCode.OVERLOADED,
           "the listed checkpoints exceed maxBytes=%d, an eighth of the heap, at clientId=%s"

@@ -127,17 +127,15 @@ final class GroupScanner {
 
   private CompletableFuture<RegisterCache<Optional<GroupSummary>>> scanTopic() {
     expiryTimer.complete(true);
-    CompletableFuture<RegisterCache<Optional<GroupSummary>>> scan =
-        RegisterCache.loadCache(
-            cluster.getClient(),
-            TopicNames.CHECKPOINTS,
-            new RegisterScan<>(
-                clientId -> CheckpointId.findName(clientId).isPresent(),
-                GroupScanner::decodeMembership,
-                summary -> summary.map(GroupSummary::estimateBytes).orElse(0L)));
+    var registerScan =
+        new RegisterScan<Optional<GroupSummary>>(
+            clientId -> CheckpointId.findName(clientId).isPresent(),
+            GroupScanner::decodeMembership,
+            summary -> summary.map(GroupSummary::estimateBytes).orElse(0L));
+    var scan = RegisterCache.loadCache(cluster.getClient(), TopicNames.CHECKPOINTS, registerScan);
     return scan.whenCompleteAsync(
         (_, failure) -> {
-          if (failure == null || isOverloaded(failure)) {
+          if (failure == null || registerScan.hasExceededLimit()) {
             cachedScan = scan;
             expiryTimer = cluster.startTimer(CACHE_LIFETIME_MS);
             var _ = expiryTimer.thenRun(() -> cachedScan = null);
