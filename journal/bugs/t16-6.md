@@ -6,4 +6,4 @@
 - **Fix:** `SingleLeaderSelector` pings its choice, and takes the next candidate after 2 s without an answer. It follows the table meanwhile, so an ordinary failover changes the leader once.
 - **Test:** `KafkaProtocolIT.givesKafkaJsARunningLeaderWhileTheOldestTopicIsDown`. Seen to fail without the fix.
 - **Rerun:** The script passes, and so do those of t16-1 and kafka-4.
-- **Cost:** One ping for each Metadata request of kafkajs, and up to 2 s for each dead candidate. The leader changes back when the node returns, which can [reorder concurrent calls](kafkajs-concurrent-sends.md). A node that answers pings but has lost the controllers is not skipped.
+- **Cost:** One ping for each Metadata request of kafkajs, and up to 2 s for each dead candidate. The leader changes back when the node returns, which can [reorder concurrent calls](kafkajs-concurrent-sends.md). For a node that has lost the controllers, see [kafkajs-isolated-node](kafkajs-isolated-node.md).

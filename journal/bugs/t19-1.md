@@ -7,4 +7,4 @@
 - **Still open:** Equal records whose timestamps the application sets, and which do not increase. With an equal timestamp, a new record and the renumbered copy of one whose response the client has ignored (t16-3) are the same bytes. Storing it can duplicate a record, and acknowledging it can lose one. `KafkaProtocolIT.refusesEqualRecordsOnlyOnceAfterOneFailedRecord` is expected to fail.
 - **Test:** `KafkaProtocolIT.storesAnEqualRecordOfANewEpochOnlyIfItsTimestampIsLater` and `delaysLaterRecordsWhileARefusalMayCauseFurtherEpochs`. Seen to fail without the fix.
 - **Rerun:** The script passes. With 24 partitions, no record failed at 8,000 and 17,000 equal records/s. At 55,000/s the failures ended within 1 s, or 3 s with `linger.ms=500`.
-- **Cost:** That wait of 1 s. A client that ignores a response, keeps its connection and gives the retried record a new timestamp and epoch would store it twice.
+- **Cost:** That wait of 1 s. A client that ignores a response, keeps its connection and gives the retried record a new timestamp and epoch would store it twice. No tested client does, by its source: librdkafka replaces a timestamp only for the delivery report (`rd_kafka_msgbatch_handle_Produce_result`), and kafkajs, which renews it, and kafka-python keep the epoch 0 of InitProducerId.

@@ -290,6 +290,11 @@ public final class ChainlogClient implements AutoCloseable {
     return handle.callCore(core -> core.pingNode(address));
   }
 
+  /** Completes when the node at {@code address} has had an answer from a controller majority. */
+  public CompletableFuture<Void> confirmControllerContact(String address) {
+    return handle.callCore(core -> core.confirmControllerContact(address));
+  }
+
   /** Relays an operator's request to the controller leader. It is never executed twice. */
   public CompletableFuture<String> sendAdminRequest(String json) {
     return handle.callCore(core -> core.sendAdminRequest(json));

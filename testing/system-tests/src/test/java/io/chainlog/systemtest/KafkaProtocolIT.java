@@ -2,7 +2,10 @@ package io.chainlog.systemtest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.chainlog.client.ChainlogClient;
 import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
@@ -11,7 +14,11 @@ import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaSocket;
 import io.chainlog.testkit.ExpectedFailure;
+import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -489,7 +496,36 @@ final class KafkaProtocolIT {
   }
 
   @Test
-  void refusesQueriesOfAnUnreadableLogBeforeTheNativeTimeout() throws Exception {
+  void refusesListOffsetsOfAnUnreadableLogBeforeTheNativeTimeout() throws Exception {
+    var partition =
+        new ListOffsetsRequestData.ListOffsetsPartition()
+            .setTimestamp(-1)
+            .setCurrentLeaderEpoch(killHeadOfStrictChain());
+    var request =
+        new ListOffsetsRequestData()
+            .setTopics(
+                List.of(
+                    new ListOffsetsRequestData.ListOffsetsTopic()
+                        .setName(topic)
+                        .setPartitions(List.of(partition))));
+
+    Clusters.createWait("the refusal")
+        .until(
+            () -> {
+              long startNanos = System.nanoTime();
+              var response = socket.callApi(request, 4, new ListOffsetsResponseData());
+              assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                  .isLessThan(Duration.ofSeconds(9));
+              short code = response.topics().getFirst().partitions().getFirst().errorCode();
+              if (code == Errors.FENCED_LEADER_EPOCH.code()) {
+                partition.setCurrentLeaderEpoch(partition.currentLeaderEpoch() + 1);
+              }
+              return code == Errors.NOT_LEADER_OR_FOLLOWER.code();
+            });
+  }
+
+  /** Connects to the survivor, and returns the leader epoch before the failure. */
+  private int killHeadOfStrictChain() throws IOException {
     startCluster(2, 1);
     topic = "parcels";
     runCommand("topic create parcels --logs 1 --chain-length 2 --min-chain-length 2");
@@ -501,7 +537,12 @@ final class KafkaProtocolIT {
     socket =
         openSocket(cluster.getNodes().indexOf(cluster.getProcess(log.members().getLast().node())));
     cluster.getProcess(log.members().getFirst().node()).killProcess();
-    int leaderEpoch = LeaderEpochs.toLeaderEpoch(log.logId(), log.epoch());
+    return LeaderEpochs.toLeaderEpoch(log.logId(), log.epoch());
+  }
+
+  @Test
+  void refusesQueriesOfAnUnreadableLogBeforeTheNativeTimeout() throws Exception {
+    int leaderEpoch = killHeadOfStrictChain();
     var request = new OffsetForLeaderEpochRequestData();
     request
         .topics()
@@ -593,7 +634,93 @@ final class KafkaProtocolIT {
   }
 
   @Test
-  void givesKafkaJsARunningLeaderWhileTheOldestTopicIsDown() throws Exception {
+  void redirectsKafkaJsFromANodeThatIsCutOff() throws Exception {
+    var request =
+        new MetadataRequestData()
+            .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(topic)));
+
+    assertRedirection(request);
+
+    assertThat(
+            socket
+                .callApi(request.duplicate().setTopics(null), 6, new MetadataResponseData())
+                .brokers())
+        .as("brokers for a producer that connects")
+        .hasSize(1);
+    request.setAllowAutoTopicCreation(false);
+    assertThatThrownBy(() -> socket.callApi(request, 6, new MetadataResponseData()))
+        .as("request of an admin client")
+        .isInstanceOf(EOFException.class);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "kafkajs-isolated-node", message = "Metadata request")
+  void redirectsKafkaJsWithoutAutomaticTopicCreation() throws Exception {
+    assertRedirection(new MetadataRequestData().setTopics(null).setAllowAutoTopicCreation(false));
+  }
+
+  private void assertRedirection(MetadataRequestData request) throws IOException {
+    startCluster(2, 1);
+    // To the first node, this equals a partition from all servers.
+    cluster.getControllers().getFirst().killProcess();
+    cluster.getNodes().getLast().killProcess();
+    socket = openSocket(0);
+    socket.waitForControllerLoss();
+
+    // Read leases may outlast the contact.
+    MetadataResponseData response =
+        Clusters.createWait("a response without the local broker")
+            .until(
+                () ->
+                    assertDoesNotThrow(
+                        () -> socket.callApi(request, 6, new MetadataResponseData()),
+                        "Metadata request"),
+                metadata -> metadata.brokers().size() == 1);
+
+    var broker = response.brokers().iterator().next();
+    assertThat(broker.host() + ":" + broker.port())
+        .isEqualTo(cluster.getKafkaBootstrap().getLast());
+    assertThat(response.topics().find(topic).partitions().getFirst().leaderId())
+        .isEqualTo(broker.nodeId());
+  }
+
+  @Test
+  void skipsALeaderOfKafkaJsThatHasLostTheControllers() throws Exception {
+    List<LocalProcess> heads = startChainsOfOne();
+    try (var silentController = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      heads.getFirst().killProcess();
+      Path file = heads.getFirst().getConfigurationFile();
+      Files.writeString(
+          file,
+          Files.readString(file)
+              .replaceAll(
+                  "(?m)^controllers.*",
+                  "controllers = 127.0.0.1:" + silentController.getLocalPort()));
+      heads.getFirst().startProcess();
+      try (var client =
+          ChainlogClient.connect(
+              cluster.createClientOptions().setRequestTimeout(Clusters.TIMEOUT).build(), "probe")) {
+        client.pingNode(heads.getFirst().getAddress()).join();
+      }
+      int localId = connectToBroker(heads.getLast());
+
+      assertThat(listLeaderIds("parcels")).containsExactly(localId);
+    }
+  }
+
+  @Test
+  void prefersAnotherLeaderForKafkaJsWithoutTheControllers() throws Exception {
+    int localId = connectToBroker(startChainsOfOne().getFirst());
+    assertThat(listLeaderIds("parcels")).containsExactly(localId);
+
+    cluster.getControllers().getFirst().killProcess();
+    socket.waitForControllerLoss();
+
+    assertThat(listLeaderIds("parcels")).hasSize(1).doesNotContain(localId);
+  }
+
+  /** Returns the heads of {@code default} and {@code parcels}. */
+  private List<LocalProcess> startChainsOfOne() {
     cluster =
         LocalCluster.startCluster(
             Clusters.createOptions(directory, 2, 1)
@@ -608,11 +735,21 @@ final class KafkaProtocolIT {
             .map(log -> cluster.getProcess(log.members().getFirst().node()))
             .toList();
     assertThat(heads).hasSize(2).doesNotHaveDuplicates();
-    heads.getFirst().killProcess();
-    socket = openSocket(cluster.getNodes().indexOf(heads.getLast()));
+    return heads;
+  }
+
+  /** Returns the broker id of {@code node}. */
+  private int connectToBroker(LocalProcess node) throws IOException {
+    socket = openSocket(cluster.getNodes().indexOf(node));
     Clusters.createWait("the topic").until(() -> !listLeaderIds("parcels").isEmpty());
-    int localId =
-        socket.callApi(new MetadataRequestData(), 1, new MetadataResponseData()).controllerId();
+    return socket.callApi(new MetadataRequestData(), 1, new MetadataResponseData()).controllerId();
+  }
+
+  @Test
+  void givesKafkaJsARunningLeaderWhileTheOldestTopicIsDown() throws Exception {
+    List<LocalProcess> heads = startChainsOfOne();
+    heads.getFirst().killProcess();
+    int localId = connectToBroker(heads.getLast());
 
     assertThat(listLeaderIds("parcels"))
         .as("leader of the available topic")

@@ -207,6 +207,21 @@ public final class ClientCore {
         .thenAccept(pong -> {});
   }
 
+  /** No topic has the empty name, and a node reports that only after the controllers confirm it. */
+  public CompletableFuture<Void> confirmControllerContact(String address) {
+    return Query.startQuery(
+            pool,
+            targetAddress(address, null),
+            id -> new Request.GetTopic(id, ""),
+            Response.Topic.class)
+        .thenAccept(topic -> {})
+        .exceptionallyCompose(
+            failure ->
+                ChainlogException.findErrorCode(failure) == ErrorCode.UNKNOWN_TOPIC
+                    ? CompletableFuture.allOf()
+                    : CompletableFuture.failedFuture(failure));
+  }
+
   public CompletableFuture<String> sendAdminRequest(String json) {
     return queryAdmin(json, !hasAdminRequestFailed);
   }

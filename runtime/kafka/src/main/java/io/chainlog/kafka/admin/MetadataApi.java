@@ -13,6 +13,7 @@ import io.chainlog.transport.security.Permissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -52,10 +53,9 @@ public final class MetadataApi {
         .thenCompose(
             isConfirmed -> {
               if (!isConfirmed) {
-                throw Errors.BROKER_NOT_AVAILABLE.exception();
+                return CompletableFuture.completedFuture(redirectClient(exchange, request));
               }
-              return exchange.getVersion() == KAFKA_JS_VERSION
-                      && exchange.getSoftware().mayBeKafkaJs()
+              return mayBeKafkaJs(exchange)
                   ? leaderSelector
                       .selectLeader(exchange.getClientId())
                       .thenApply(
@@ -65,6 +65,36 @@ public final class MetadataApi {
                   : CompletableFuture.completedFuture(
                       createResponse(exchange, request, view, /* singleLeader= */ null));
             });
+  }
+
+  private static boolean mayBeKafkaJs(KafkaExchange exchange) {
+    return exchange.getVersion() == KAFKA_JS_VERSION && exchange.getSoftware().mayBeKafkaJs();
+  }
+
+  /**
+   * kafkajs asks no other broker while this one accepts connections, so it gets a response that
+   * omits this one. Other clients are disconnected. So is its admin client, which never allows
+   * topic creation and would show the outdated table.
+   */
+  private static MetadataResponseData redirectClient(
+      KafkaExchange exchange, MetadataRequestData request) {
+    ClusterView view = exchange.getView();
+    List<Broker> otherBrokers =
+        view.getBrokers().stream()
+            .filter(broker -> !broker.equals(view.findLocalBroker()))
+            .toList();
+    if (!mayBeKafkaJs(exchange)
+        || !request.allowAutoTopicCreation()
+        || otherBrokers.isEmpty()
+        || (request.topics() != null
+            && request.topics().stream().anyMatch(topic -> view.findTopic(topic.name()) == null))) {
+      throw Errors.BROKER_NOT_AVAILABLE.exception();
+    }
+    // This node cannot tell which of them runs.
+    Broker leader = otherBrokers.get(ThreadLocalRandom.current().nextInt(otherBrokers.size()));
+    MetadataResponseData response = createResponse(exchange, request, view, leader);
+    response.brokers().removeIf(broker -> broker.nodeId() == response.controllerId());
+    return response.setControllerId(leader.id());
   }
 
   private static MetadataResponseData createResponse(

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A change of that leader reorders concurrent calls, so it depends neither on the requested
  * topics nor on the answering node. It leads a log of the oldest replicated topic, unless it
- * answers no ping: the table keeps the head of a chain whose members are all down. The state is
- * confined to the gateway's loop.
+ * answers no ping: the table keeps the head of a chain whose members are all down. A sole replica
+ * also stays in it without the controllers, and then refuses appends. The state is confined to the
+ * gateway's loop.
  */
 final class SingleLeaderSelector {
   /** Longer than a failover, so that a slow node is replaced by its chains before it is skipped. */
@@ -37,10 +38,12 @@ final class SingleLeaderSelector {
 
   private record Candidate(boolean isSoleReplica, int firstLogId, Broker broker) {}
 
+  private record ProbeTarget(String address, boolean needsControllers) {}
+
   private final ClusterAccess cluster;
 
-  /** Whether the node at an address has answered in time, for as long as its ping is retried. */
-  private final Map<String, CompletableFuture<Boolean>> probes = new HashMap<>();
+  /** Whether a node has answered in time, for as long as its probe is retried. */
+  private final Map<ProbeTarget, CompletableFuture<Boolean>> probes = new HashMap<>();
 
   SingleLeaderSelector(ClusterAccess cluster) {
     this.cluster = cluster;
@@ -59,9 +62,10 @@ final class SingleLeaderSelector {
 
   private CompletableFuture<Selection> selectFromView(
       ClusterView view, String clientId, Map<Broker, CompletableFuture<Boolean>> requestProbes) {
-    for (Broker broker : rankBrokers(view, clientId)) {
+    for (Candidate candidate : rankCandidates(view, clientId)) {
+      Broker broker = candidate.broker();
       CompletableFuture<Boolean> probe =
-          requestProbes.computeIfAbsent(broker, _ -> probeBroker(view, broker));
+          requestProbes.computeIfAbsent(broker, _ -> probeCandidate(view, candidate));
       if (!probe.isDone()) {
         return CompletableFuture.anyOf(probe, cluster.startTimer(VIEW_POLL_INTERVAL_MS))
             .thenCompose(_ -> selectFromLatestView(clientId, requestProbes));
@@ -74,30 +78,33 @@ final class SingleLeaderSelector {
     return CompletableFuture.completedFuture(new Selection(view, view.findLocalBroker()));
   }
 
-  private CompletableFuture<Boolean> probeBroker(ClusterView view, Broker broker) {
+  private CompletableFuture<Boolean> probeCandidate(ClusterView view, Candidate candidate) {
+    Broker broker = candidate.broker();
     String address = view.getClientAddress(broker.nodeId());
     boolean isLocal = broker.equals(view.findLocalBroker());
     return isLocal || address.isEmpty()
         ? CompletableFuture.completedFuture(isLocal)
-        : probes.computeIfAbsent(address, this::startProbe);
+        : probes.computeIfAbsent(
+            new ProbeTarget(address, candidate.isSoleReplica() && view.isCurrent()),
+            this::startProbe);
   }
 
-  private CompletableFuture<Boolean> startProbe(String address) {
+  private CompletableFuture<Boolean> startProbe(ProbeTarget target) {
     CompletableFuture<Boolean> timeout = cluster.startTimer(PROBE_TIMEOUT_MS);
     var _ =
-        cluster
-            .getClient()
-            .pingNode(address)
+        (target.needsControllers()
+                ? cluster.getClient().confirmControllerContact(target.address())
+                : cluster.getClient().pingNode(target.address()))
             .whenCompleteAsync(
                 (_, failure) -> {
-                  probes.remove(address);
+                  probes.remove(target);
                   timeout.complete(failure != null);
                 },
                 cluster.loop());
     return timeout.thenApply(hasFailed -> !hasFailed);
   }
 
-  private static List<Broker> rankBrokers(ClusterView view, String clientId) {
+  private static List<Candidate> rankCandidates(ClusterView view, String clientId) {
     var candidates = new HashSet<Candidate>();
     for (TopicDescriptor topic : view.getTopics()) {
       for (int index = 0; index < topic.logIds().size(); index++) {
@@ -111,13 +118,16 @@ final class SingleLeaderSelector {
     return candidates.stream()
         .sorted(
             Comparator.comparing(Candidate::isSoleReplica)
+                .thenComparing(
+                    candidate ->
+                        candidate.isSoleReplica()
+                            && !view.isCurrent()
+                            && candidate.broker().equals(view.findLocalBroker()))
                 .thenComparingInt(Candidate::firstLogId)
                 .thenComparing(
                     candidate ->
                         UUID.nameUUIDFromBytes(
                             (clientId + candidate.broker().id()).getBytes(UTF_8))))
-        .map(Candidate::broker)
-        .distinct()
         .toList();
   }
 }
