@@ -1,14 +1,19 @@
 package io.chainlog.systemtest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.checkpoint.CheckpointTopic;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaSocket;
 import io.chainlog.testkit.ExpectedFailure;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -16,22 +21,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -43,6 +56,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A consumer group during the outage of one of its logs, or of the controllers. */
 final class KafkaGroupIT {
   private static final TopicPartition PARTITION = new TopicPartition("default", 0);
+  private static final Assignment ASSIGNMENT = new Assignment(List.of(PARTITION));
 
   @TempDir Path directory;
   private LocalCluster cluster;
@@ -135,7 +149,6 @@ final class KafkaGroupIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "t27-4", message = "records of the readable topic")
   void readsOtherLogsWithASessionBelowTheVerificationTimeout() throws Exception {
     var _ = commitAndKillHolder();
 
@@ -150,7 +163,161 @@ final class KafkaGroupIT {
     }
   }
 
+  @Test
+  void commitsToAnUnavailableLogWithASessionBelowTheVerificationTimeout() throws Exception {
+    LocalProcess holder = startSeparateHolder();
+    produceRecord();
+    var consumer = createConsumer(Map.of("session.timeout.ms", 1000, "heartbeat.interval.ms", 200));
+    try {
+      consumer.subscribe(List.of(PARTITION.topic()));
+      assertThat(consumer.poll(Clusters.TIMEOUT)).hasSize(1);
+      holder.killProcess();
+
+      // On a loaded machine, so short a session can also end by itself.
+      Clusters.createWait("the commit")
+          .pollInSameThread()
+          .ignoreExceptionsInstanceOf(KafkaException.class)
+          .untilAsserted(
+              () -> {
+                consumer.poll(Duration.ofMillis(100));
+                consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(1)));
+              });
+
+      assertThat(consumer.committed(Set.of(PARTITION)))
+          .extractingByKey(PARTITION)
+          .returns(1L, OffsetAndMetadata::offset);
+    } finally {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+    }
+  }
+
+  @Test
+  void withholdsALogFromAMemberWithASessionBelowTheVerificationTimeout() throws Exception {
+    LocalProcess holder = commitAndKillHolder();
+    int coordinatorIndex = 1 - cluster.getNodes().indexOf(holder);
+
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().get(coordinatorIndex))) {
+      var member = socket.joinGroup("billing", "", /* sessionTimeoutMs= */ 1500);
+      assertPartitionIsWithheld(socket.syncGroup("billing", member, ASSIGNMENT));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "kafka-6", message = "assigned partitions")
+  void withholdsALogFromAnAssignmentWithUserData() throws Exception {
+    LocalProcess holder = commitAndKillHolder();
+    int coordinatorIndex = 1 - cluster.getNodes().indexOf(holder);
+    var assignment = new Assignment(List.of(PARTITION), ByteBuffer.allocate(1));
+
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().get(coordinatorIndex))) {
+      var member = socket.joinGroup("billing", "", /* sessionTimeoutMs= */ 600_000);
+      assertPartitionIsWithheld(socket.syncGroup("billing", member, assignment));
+    }
+  }
+
+  @Test
+  void requiresAJoinIfTheCoordinatorRestartsBeforeItStoresAWithheldLog() throws Exception {
+    LocalProcess holder = commitAtSeparateHolder();
+    int coordinatorIndex = 1 - cluster.getNodes().indexOf(holder);
+    String address = cluster.getKafkaBootstrap().get(coordinatorIndex);
+    JoinGroupResponseData member;
+    try (var socket = new KafkaSocket(address)) {
+      member = socket.joinGroup("billing", "", /* sessionTimeoutMs= */ 600_000);
+      assertThat(socket.syncGroup("billing", member, ASSIGNMENT).errorCode()).isZero();
+      holder.killProcess();
+      cluster.getControllers().getFirst().killProcess();
+      socket.waitForControllerLoss();
+      waitForCoordinator(socket);
+      // A member repeats the request if it has missed the response.
+      SyncGroupResponseData response = socket.syncGroup("billing", member, ASSIGNMENT);
+      if (response.errorCode() == Errors.REBALANCE_IN_PROGRESS.code()) {
+        member = socket.joinGroup("billing", member.memberId(), /* sessionTimeoutMs= */ 600_000);
+        response = socket.syncGroup("billing", member, ASSIGNMENT);
+      }
+      assertPartitionIsWithheld(response);
+    }
+
+    cluster.getNodes().get(coordinatorIndex).killProcess();
+    cluster.getControllers().getFirst().startProcess();
+    cluster.getNodes().forEach(LocalProcess::startProcess);
+    cluster.waitUntilWhole(Clusters.TIMEOUT);
+
+    var heartbeat =
+        new HeartbeatRequestData()
+            .setGroupId("billing")
+            .setMemberId(member.memberId())
+            .setGenerationId(member.generationId());
+    Clusters.createWait("the request to join again")
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .untilAsserted(
+            () -> {
+              try (var socket = new KafkaSocket(address)) {
+                assertThat(socket.callApi(heartbeat, 0, new HeartbeatResponseData()).errorCode())
+                    .isIn(Errors.ILLEGAL_GENERATION.code(), Errors.REBALANCE_IN_PROGRESS.code());
+              }
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replacesTheLoadedMembershipOnlyIfALaterValueIsItsCopy(boolean isCopy) throws Exception {
+    var _ = commitAtSeparateHolder();
+    LocalProcess coordinator = findHead("checkpoints");
+    coordinator.killProcess();
+    coordinator.startProcess();
+    cluster.waitUntilWhole(Clusters.TIMEOUT);
+
+    try (var socket =
+            new KafkaSocket(
+                cluster.getKafkaBootstrap().get(cluster.getNodes().indexOf(coordinator)));
+        var client =
+            ChainlogClient.connect(
+                cluster.createClientOptions().setRequestTimeout(Clusters.TIMEOUT).build(),
+                "compactor")) {
+      JoinGroupResponseData member =
+          Clusters.createWait("the join")
+              .until(
+                  () -> socket.joinGroup("billing", "", /* sessionTimeoutMs= */ 600_000),
+                  response -> response.errorCode() == 0);
+      var registers = new CheckpointTopic(client, "checkpoints");
+      var stored = registers.readRegister("billing:group").join().orElseThrow();
+      String json = new String(stored.payload(), UTF_8);
+      // A compaction writes a copy, and the former coordinator writes a changed value.
+      String value = isCopy ? json : json.replace("\"generation\":", "\"generation\":1");
+      assertThat(
+              registers
+                  .writeRegister(
+                      "billing:group", stored.requestId() + 1, value.getBytes(UTF_8), List.of())
+                  .join())
+          .isTrue();
+
+      assertThat(Errors.forCode(socket.syncGroup("billing", member, ASSIGNMENT).errorCode()))
+          .isEqualTo(isCopy ? Errors.NONE : Errors.NOT_COORDINATOR);
+    }
+  }
+
+  private static void waitForCoordinator(KafkaSocket socket) {
+    var lookup = new FindCoordinatorRequestData().setKey("billing");
+    Clusters.createWait("a coordinator")
+        .until(() -> socket.callApi(lookup, 0, new FindCoordinatorResponseData()).errorCode() == 0);
+  }
+
+  private static void assertPartitionIsWithheld(SyncGroupResponseData response) {
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+    assertThat(
+            ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(response.assignment()))
+                .partitions())
+        .as("assigned partitions")
+        .isEmpty();
+  }
+
   private LocalProcess commitAndKillHolder() throws Exception {
+    LocalProcess holder = commitAtSeparateHolder();
+    holder.killProcess();
+    return holder;
+  }
+
+  private LocalProcess commitAtSeparateHolder() throws Exception {
     LocalProcess holder = startSeparateHolder();
     produceRecord();
     try (var consumer = createConsumer()) {
@@ -158,7 +325,6 @@ final class KafkaGroupIT {
       assertThat(consumer.poll(Clusters.TIMEOUT)).hasSize(1);
       consumer.commitSync(Clusters.TIMEOUT);
     }
-    holder.killProcess();
     return holder;
   }
 
@@ -301,10 +467,7 @@ final class KafkaGroupIT {
               .setClientSoftwareVersion("2.0.2"),
           3,
           new ApiVersionsResponseData());
-      var lookup = new FindCoordinatorRequestData().setKey("billing");
-      Clusters.createWait("a coordinator")
-          .until(
-              () -> socket.callApi(lookup, 0, new FindCoordinatorResponseData()).errorCode() == 0);
+      waitForCoordinator(socket);
       socket.sendRequest(
           new OffsetCommitRequestData().setGroupId("billing").setTopics(List.of(topic)), 2);
       controller.startProcess();

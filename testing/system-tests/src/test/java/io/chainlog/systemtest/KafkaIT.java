@@ -46,6 +46,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -57,6 +58,11 @@ import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -487,9 +493,36 @@ final class KafkaIT {
   void startsKcatWhileOneOfItsLogsIsUnavailable() throws Exception {
     String unavailableTopic = createUnavailablePartition().topic();
 
-    Process kcat =
-        startKcat(
-            "-G billing -u -c 1 -X auto.offset.reset=earliest default " + unavailableTopic, "");
+    assertKcatReadsARecord("-G billing default " + unavailableTopic);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "kafka-6", message = "records of the available log")
+  void startsKcatWithAManualAssignmentWhileOneOfItsLogsIsUnavailable() throws Exception {
+    startCluster(createOptions(directory, 3, 1));
+    try (Admin admin = Admin.create(settings);
+        var producer = createProducer(Map.of())) {
+      admin.createTopics(List.of(new NewTopic("single", 2, (short) 1))).all().get();
+      for (int index = 0; index < 2; index++) {
+        producer.send(new ProducerRecord<>("single", index, null, "first")).get();
+        producer.send(new ProducerRecord<>("single", index, null, "second")).get();
+        var offsets = Map.of(new TopicPartition("single", index), new OffsetAndMetadata(1));
+        admin.alterConsumerGroupOffsets("billing", offsets).all().get();
+      }
+    }
+    List<LocalProcess> holders =
+        cluster.waitUntilWhole(TIMEOUT).logs().stream()
+            .filter(log -> log.topic().equals("single"))
+            .map(log -> cluster.getProcess(log.members().getFirst().node()))
+            .toList();
+    assertThat(holders).hasSize(2).doesNotHaveDuplicates();
+    holders.getFirst().killProcess();
+
+    assertKcatReadsARecord("-C -t single -o stored -X group.id=billing");
+  }
+
+  private void assertKcatReadsARecord(String arguments) throws Exception {
+    Process kcat = startKcat("-u -c 1 -X auto.offset.reset=earliest " + arguments, "");
     try {
       var _ = kcat.waitFor(Duration.ofSeconds(15));
       assertThat(directory.resolve("kcat.out"))
@@ -578,6 +611,75 @@ final class KafkaIT {
       consumer.commitSync();
       assertThat(getCommittedOffset(consumer).offset()).isEqualTo(3);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesTheCommitOfAMemberThatHasSkippedReusedOffsets(boolean restartsCoordinator)
+      throws Exception {
+    produceAroundBackupWithSeparateCoordinator();
+    LocalProcess coordinator = findHead("checkpoints", 0);
+    String address = cluster.getKafkaBootstrap().get(cluster.getNodes().indexOf(coordinator));
+    JoinGroupResponseData member = startSocketMember(address, "billing");
+    assertThat(commitAsMember(address, "billing", member, 2)).isEqualTo(Errors.NONE);
+    try (Admin admin = Admin.create(settings)) {
+      commitOffset(admin, "stopped", 2);
+    }
+    loseLastRecord();
+    produceRecord(Map.of(), "first");
+    produceRecord(Map.of(), "second");
+    if (restartsCoordinator) {
+      coordinator.killProcess();
+      coordinator.startProcess();
+    }
+
+    assertThat(commitAsMember(address, "billing", member, 3)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    assertThat(commitAsMember(address, "billing", member, 1)).isEqualTo(Errors.NONE);
+    assertThat(commitAsMember(address, "billing", member, 3)).isEqualTo(Errors.NONE);
+    assertThat(commitAsMember(address, "stopped", startSocketMember(address, "stopped"), 3))
+        .as("reset by a new member, as in kafkajs")
+        .isEqualTo(Errors.NONE);
+  }
+
+  private static JoinGroupResponseData startSocketMember(String address, String groupId)
+      throws IOException {
+    try (var socket = new KafkaSocket(address)) {
+      JoinGroupResponseData member =
+          Clusters.createWait("the join")
+              .until(
+                  () -> socket.joinGroup(groupId, "", /* sessionTimeoutMs= */ 600_000),
+                  response -> response.errorCode() == 0);
+      assertThat(socket.syncGroup(groupId, member, new Assignment(List.of(PARTITION))).errorCode())
+          .isZero();
+      return member;
+    }
+  }
+
+  private static Errors commitAsMember(
+      String address, String groupId, JoinGroupResponseData member, long offset) {
+    var partition =
+        new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(offset);
+    var topic =
+        new OffsetCommitRequestData.OffsetCommitRequestTopic()
+            .setName(PARTITION.topic())
+            .setPartitions(List.of(partition));
+    var request =
+        new OffsetCommitRequestData()
+            .setGroupId(groupId)
+            .setMemberId(member.memberId())
+            .setGenerationIdOrMemberEpoch(member.generationId())
+            .setTopics(List.of(topic));
+    return Clusters.createWait("the result of the commit")
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(
+            () -> {
+              try (var socket = new KafkaSocket(address)) {
+                var response = socket.callApi(request, 2, new OffsetCommitResponseData());
+                return Errors.forCode(
+                    response.topics().getFirst().partitions().getFirst().errorCode());
+              }
+            },
+            error -> !(error.exception() instanceof RetriableException));
   }
 
   @Test

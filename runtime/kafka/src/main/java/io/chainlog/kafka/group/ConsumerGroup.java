@@ -63,6 +63,14 @@ final class ConsumerGroup {
    */
   interface SnapshotWriter {
     void writeSnapshot(GroupSnapshot snapshot, Runnable callback);
+
+    /**
+     * While snapshots are deferred, returns a generation that no load can find, so that its members
+     * join again if the snapshots are dropped. Otherwise returns 0.
+     */
+    default int getMinGeneration() {
+      return 0;
+    }
   }
 
   private final String groupId;
@@ -86,6 +94,7 @@ final class ConsumerGroup {
   private String protocolName;
   private String leaderId;
   private long rebalanceDeadlineMs;
+  private Errors unloadError = Errors.NONE;
 
   /** Until then, the first rebalance of an empty group waits for further members. */
   private long joinDelayEndMs = Long.MIN_VALUE;
@@ -168,6 +177,9 @@ final class ConsumerGroup {
     } else {
       member = getMember(memberId, identity.instanceId());
     }
+    if (!members.containsKey(memberId)) {
+      member.firstGeneration = generation + 1;
+    }
     if (members.put(memberId, member) == null
         && (state == State.EMPTY || clockMs.getAsLong() < joinDelayEndMs)) {
       joinDelayEndMs = clockMs.getAsLong() + joinDelayMs;
@@ -208,12 +220,16 @@ final class ConsumerGroup {
 
   /**
    * Answers {@code request} without {@code logs}, once they are stored, so that any coordinator
-   * calls {@link #releaseLog}.
+   * calls {@link #releaseLog}. If they cannot be stored, neither may the generation be.
    */
   CompletableFuture<SyncGroupResponseData> withholdLogs(
       SyncGroupRequestData request, List<LogName> logs) {
     GroupMember member =
         getCurrentMember(request.memberId(), request.groupInstanceId(), request.generationId());
+    unloadError.maybeThrow();
+    if (generation < writer.getMinGeneration()) {
+      startRebalance();
+    }
     if (state != State.STABLE) {
       throw Errors.REBALANCE_IN_PROGRESS.exception();
     }
@@ -228,6 +244,10 @@ final class ConsumerGroup {
         });
     return response.thenApply(
         data -> data.setAssignment(AssignedTopics.removeLogs(data.assignment(), Set.copyOf(logs))));
+  }
+
+  int getFirstGeneration(String memberId) {
+    return getMember(memberId, null).firstGeneration;
   }
 
   List<LogName> listWithheldLogs() {
@@ -287,7 +307,9 @@ final class ConsumerGroup {
     }
   }
 
+  /** Ends the group's use by this coordinator. */
   void failRequests(Errors error) {
+    unloadError = error;
     members.values().forEach(member -> member.failRequests(error, clockMs.getAsLong()));
   }
 
@@ -426,7 +448,7 @@ final class ConsumerGroup {
             && clockMs.getAsLong() < Math.min(joinDelayEndMs, rebalanceDeadlineMs))) {
       return;
     }
-    generation++;
+    generation = Math.max(generation + 1, writer.getMinGeneration());
     if (members.isEmpty()) {
       state = State.EMPTY;
       writeSnapshot(State.EMPTY, () -> {});

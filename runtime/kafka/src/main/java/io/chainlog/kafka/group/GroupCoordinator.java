@@ -344,7 +344,7 @@ public final class GroupCoordinator {
     if (!logs.isEmpty() && slot.lastProbe.isDone()) {
       slot.lastProbe =
           unreadableLogs
-              .findUnreadableLogs(logs)
+              .findUnreadableLogs(logs, slot.group.resultNow().store().getVerificationTimeoutMs())
               .thenAccept(
                   unreadable ->
                       logs.stream()
@@ -490,15 +490,23 @@ public final class GroupCoordinator {
         new GroupStore(
             slot.client, cluster, groupId, failure -> handleStoreFailure(groupId, slot, failure));
     ConsumerGroup.SnapshotWriter writer =
-        (snapshot, callback) -> {
-          // The next coordinator makes an unstored member join again.
-          if (!hasControllers) {
-            store.deferSnapshot(snapshot);
-            cluster.loop().execute(callback);
-            return;
+        new ConsumerGroup.SnapshotWriter() {
+          @Override
+          public int getMinGeneration() {
+            return hasControllers ? 0 : store.getUnwrittenGeneration();
           }
-          var _ =
-              store.writeSnapshot(snapshot).thenRun(callback).thenRun(metrics::recordAssignment);
+
+          @Override
+          public void writeSnapshot(GroupSnapshot snapshot, Runnable callback) {
+            // The next coordinator makes an unstored member join again.
+            if (!hasControllers) {
+              store.deferSnapshot(snapshot);
+              cluster.loop().execute(callback);
+              return;
+            }
+            var _ =
+                store.writeSnapshot(snapshot).thenRun(callback).thenRun(metrics::recordAssignment);
+          }
         };
     var _ =
         store

@@ -15,11 +15,13 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.TopicNames;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -36,7 +38,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupStore {
   /** Longer than a failover. An unreadable log delays the offsets of the others by this much. */
-  static final long VERIFICATION_TIMEOUT_MS = 2000;
+  private static final long VERIFICATION_TIMEOUT_MS = 2000;
+
+  /** The {@code firstGeneration} of a commit whose position needs no check of its history. */
+  static final int NO_GENERATION = Integer.MAX_VALUE;
 
   /** The lowest offset that a commit may have. */
   static final long EARLIEST_OFFSET = -2;
@@ -63,6 +68,9 @@ final class GroupStore {
     /** A load waits for it, so a new owner sees its predecessor's commit. */
     @Nullable Commit lastCommit;
 
+    /** The group's generation at the last successful load or commit, or 0 before the first. */
+    volatile int verifiedGeneration;
+
     LogOffsets(ChainlogClient client, CheckpointId id, int logId) {
       this.id = id;
       this.logId = logId;
@@ -80,10 +88,20 @@ final class GroupStore {
   private final String register;
   private final long writerId = new SecureRandom().nextLong();
 
+  /**
+   * Random, because a write of an earlier load can still commit, with a generation unknown here.
+   */
+  private final int generationGap = new SecureRandom().nextInt(100, 10_000);
+
   private final Map<LogName, LogOffsets> offsetsByLog = new HashMap<>();
 
   private GroupSnapshot lastSnapshot;
+
+  /** The former coordinator's value, until this one has replaced it. */
+  private @Nullable GroupSnapshot inheritedSnapshot;
+
   private boolean isSnapshotDeferred;
+  private int writtenGeneration;
   private long requestId = Request.NO_REQUEST_ID;
   private @Nullable CompletableFuture<Boolean> lastWrite;
 
@@ -104,13 +122,34 @@ final class GroupStore {
   }
 
   CompletableFuture<GroupSnapshot> loadSnapshot() {
-    return reportFailure(readSnapshot()).thenApply(snapshot -> lastSnapshot = snapshot);
+    return reportFailure(readSnapshot())
+        .thenApply(
+            snapshot -> {
+              lastSnapshot = snapshot;
+              writtenGeneration = snapshot.generation();
+              inheritedSnapshot = snapshot.writerId() == 0 ? null : snapshot;
+              return snapshot;
+            });
+  }
+
+  int getUnwrittenGeneration() {
+    return writtenGeneration + generationGap;
+  }
+
+  /**
+   * A member's heartbeats wait behind its request, so the wait must be a fraction of its session.
+   */
+  long getVerificationTimeoutMs() {
+    return lastSnapshot.members().stream()
+        .mapToLong(member -> member.sessionTimeoutMs() / 3)
+        .reduce(VERIFICATION_TIMEOUT_MS, Math::min);
   }
 
   /** Fails if another coordinator has written since the load, or if an earlier write has failed. */
   CompletableFuture<Boolean> writeSnapshot(GroupSnapshot snapshot) {
     lastSnapshot = snapshot;
     isSnapshotDeferred = false;
+    writtenGeneration = snapshot.generation();
     byte[] json = snapshot.encodeSnapshot(writerId);
     CompletableFuture<Boolean> write =
         lastWrite == null ? compareAndSet(json) : lastWrite.thenCompose(_ -> compareAndSet(json));
@@ -130,9 +169,14 @@ final class GroupStore {
     }
   }
 
-  /** Members repeat unchanged offsets every few seconds, and those commits are skipped. */
+  /**
+   * Members repeat unchanged offsets every few seconds, and those commits are skipped.
+   *
+   * @param firstGeneration that of a member that does not validate its positions, or {@link
+   *     #NO_GENERATION}
+   */
   CompletableFuture<Void> commitOffset(
-      LogName log, int logId, CommittedOffset value, boolean isMember) {
+      LogName log, int logId, CommittedOffset value, boolean isMember, int firstGeneration) {
     LogOffsets offsets = getLogOffsets(log, logId);
     Commit last = offsets.lastCommit;
     if (isMember
@@ -144,13 +188,22 @@ final class GroupStore {
     writeDeferredSnapshot();
     CompletableFuture<Boolean> takeover =
         lastWrite == null ? writeSnapshot(lastSnapshot) : lastWrite;
+    int generation = lastSnapshot.generation();
     CompletableFuture<Void> completion =
         runAfterCommit(
             offsets,
             () ->
                 takeover
                     .thenCompose(_ -> resolveOffset(log, value))
-                    .thenCompose(resolved -> verifyAndSave(offsets, resolved, isMember)));
+                    .thenCompose(
+                        resolved ->
+                            verifyAndSave(
+                                offsets,
+                                resolved,
+                                isMember,
+                                /* needsHistoryCheck= */ value.offset() >= 0
+                                    && firstGeneration <= offsets.verifiedGeneration))
+                    .thenRun(() -> offsets.verifiedGeneration = generation));
     offsets.lastCommit = new Commit(value, completion);
     return completion;
   }
@@ -158,6 +211,7 @@ final class GroupStore {
   CompletableFuture<Optional<CheckpointRecord>> loadOffset(LogName log, int logId) {
     LogOffsets offsets = getLogOffsets(log, logId);
     Commit last = offsets.lastCommit;
+    int generation = lastSnapshot.generation();
     return runAfterCommit(
         offsets,
         () -> {
@@ -165,7 +219,14 @@ final class GroupStore {
           if (Objects.equals(offsets.lastCommit, last)) {
             offsets.lastCommit = null;
           }
-          return offsets.checkpoints.loadRecord(offsets.id);
+          return offsets
+              .checkpoints
+              .loadRecord(offsets.id)
+              .thenApply(
+                  record -> {
+                    offsets.verifiedGeneration = generation;
+                    return record;
+                  });
         });
   }
 
@@ -212,9 +273,18 @@ final class GroupStore {
    * block every rebalance. It is stored with an epoch instead, by which a load verifies it.
    */
   private CompletableFuture<Void> verifyAndSave(
-      LogOffsets offsets, CommittedOffset value, boolean isMember) {
-    CompletableFuture<Void> check = checkEpoch(offsets, value);
-    CompletableFuture<Boolean> timeout = cluster.startTimer(VERIFICATION_TIMEOUT_MS);
+      LogOffsets offsets, CommittedOffset value, boolean isMember, boolean needsHistoryCheck) {
+    Supplier<CompletableFuture<Void>> historyCheck =
+        () -> needsHistoryCheck ? checkHistory(offsets, value) : CompletableFuture.allOf();
+    // After a load or commit, the save itself notices an abandoned checkpoint.
+    CompletableFuture<Void> check =
+        checkEpoch(offsets, value)
+            .thenCompose(
+                _ ->
+                    offsets.verifiedGeneration == 0
+                        ? historyCheck.get()
+                        : CompletableFuture.allOf());
+    CompletableFuture<Boolean> timeout = cluster.startTimer(getVerificationTimeoutMs());
     var _ = check.whenComplete((_, _) -> timeout.complete(false));
     return timeout
         .thenCompose(
@@ -225,8 +295,8 @@ final class GroupStore {
         .thenCompose(
             maxEpoch ->
                 maxEpoch > 0 && !check.isDone()
-                    ? saveOffset(offsets, value, maxEpoch)
-                    : check.thenCompose(_ -> saveOffset(offsets, value, 0)));
+                    ? saveOffset(offsets, value, maxEpoch, CompletableFuture::allOf)
+                    : check.thenCompose(_ -> saveOffset(offsets, value, 0, historyCheck)));
   }
 
   /**
@@ -270,6 +340,42 @@ final class GroupStore {
   }
 
   /**
+   * Refuses a commit that continues from a checkpoint whose previous entry was replaced, because
+   * its consumer has skipped the new entries before it. It may continue after an entry that is only
+   * lost.
+   */
+  private CompletableFuture<Void> checkHistory(LogOffsets offsets, CommittedOffset value) {
+    LogName log = offsets.id.log();
+    return offsets
+        .checkpoints
+        .lookUpRecords(Set.of(offsets.id.formatClientId(offsets.logId)))
+        .thenCompose(
+            records -> {
+              CheckpointRecord stored =
+                  records.getOrDefault(offsets.id, Optional.empty()).orElse(null);
+              if (stored == null
+                  || stored.position().offset() == 0
+                  || value.offset() < stored.position().offset()) {
+                return CompletableFuture.allOf();
+              }
+              return client
+                  .findEntry(log, stored.position().offset() - 1)
+                  .thenCompose(
+                      entry ->
+                          entry.isPresent()
+                              ? offsets.checkpoints.checkRecord(log, stored)
+                              : CompletableFuture.allOf());
+            })
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    ChainlogException.findErrorCode(failure) == ErrorCode.HISTORY_CHANGED
+                        ? Errors.OFFSET_OUT_OF_RANGE.exception(
+                            "the consumer has skipped reused offsets: " + failure.getMessage())
+                        : failure));
+  }
+
+  /**
    * In Kafka the last commit wins, but only a coordinator that proves its role may undo another. A
    * consumer that has moved back after a data loss also replaces the abandoned position, and any
    * commit replaces a lost one.
@@ -277,11 +383,15 @@ final class GroupStore {
    * @param maxEpoch 0 if the log is readable
    */
   private CompletableFuture<Void> saveOffset(
-      LogOffsets offsets, CommittedOffset value, long maxEpoch) {
+      LogOffsets offsets,
+      CommittedOffset value,
+      long maxEpoch,
+      Supplier<CompletableFuture<Void>> historyCheck) {
     ReadPosition position = ReadPosition.ofOffset(value.offset());
     Supplier<CompletableFuture<?>> guard =
         () ->
             (maxEpoch > 0 ? CompletableFuture.allOf() : checkEpoch(offsets, value))
+                .thenCompose(_ -> historyCheck.get())
                 .thenComposeAsync(_ -> writeSnapshot(lastSnapshot), loop);
     return offsets
         .checkpoints
@@ -362,16 +472,25 @@ final class GroupStore {
     return registers
         .writeRegister(register, ++requestId, json, List.of())
         .thenComposeAsync(
-            isWritten ->
-                isWritten
-                    ? CompletableFuture.completedFuture(true)
-                    : readSnapshot()
-                        .thenCompose(
-                            current ->
-                                current.writerId() == writerId
-                                    ? compareAndSet(json)
-                                    : CompletableFuture.failedFuture(
-                                        Errors.NOT_COORDINATOR.exception())),
+            isWritten -> {
+              if (isWritten) {
+                inheritedSnapshot = null;
+                return CompletableFuture.completedFuture(true);
+              }
+              return readSnapshot()
+                  .thenCompose(
+                      current ->
+                          current.writerId() == writerId || isInheritedSnapshot(current)
+                              ? compareAndSet(json)
+                              : CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception()));
+            },
             loop);
+  }
+
+  private boolean isInheritedSnapshot(GroupSnapshot snapshot) {
+    return inheritedSnapshot != null
+        && Arrays.equals(
+            snapshot.encodeSnapshot(snapshot.writerId()),
+            inheritedSnapshot.encodeSnapshot(inheritedSnapshot.writerId()));
   }
 }

@@ -85,8 +85,7 @@ public final class MembershipApis {
               return group
                   .membership()
                   .syncGroup(request)
-                  .thenCompose(
-                      response -> withholdLogs(exchange, request, group.membership(), response));
+                  .thenCompose(response -> withholdLogs(exchange, request, group, response));
             })
         .exceptionally(
             failure ->
@@ -142,7 +141,7 @@ public final class MembershipApis {
   private CompletableFuture<SyncGroupResponseData> withholdLogs(
       KafkaExchange exchange,
       SyncGroupRequestData request,
-      ConsumerGroup group,
+      GroupCoordinator.LoadedGroup group,
       SyncGroupResponseData response) {
     if (exchange.getSoftware().validatesCommittedOffsets()) {
       return CompletableFuture.completedFuture(response);
@@ -152,12 +151,13 @@ public final class MembershipApis {
         .findUnverifiableLogs(
             request.groupId(),
             AssignedTopics.listRemovableLogs(response.assignment()),
-            exchange.getView())
+            exchange.getView(),
+            group.store().getVerificationTimeoutMs())
         .thenComposeAsync(
             logs ->
                 logs.isEmpty()
                     ? CompletableFuture.completedFuture(response)
-                    : group.withholdLogs(request, logs),
+                    : group.membership().withholdLogs(request, logs),
             exchange.getChannel().eventLoop());
   }
 

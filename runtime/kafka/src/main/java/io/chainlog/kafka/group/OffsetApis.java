@@ -50,6 +50,9 @@ public final class OffsetApis {
   /** Time for a chain table that a consumer has seen at another node to reach this one. */
   private static final long TABLE_DELAY_MS = 1000;
 
+  /** The arguments of {@link GroupStore#commitOffset} that a request's partitions share. */
+  private record CommitContext(GroupStore store, boolean isMember, int firstGeneration) {}
+
   private final ClusterAccess cluster;
   private final GroupCoordinator coordinator;
 
@@ -74,7 +77,8 @@ public final class OffsetApis {
         exchange.getSoftware().mayBeLibrdkafka()
             ? coordinator.holdCommit(exchange, request.groupId(), memberCheck)
             : CompletableFuture.allOf();
-    CompletableFuture<GroupStore> store =
+    boolean isMember = generation >= 0;
+    CompletableFuture<CommitContext> context =
         hold.thenCompose(
             _ ->
                 coordinator.callGroup(
@@ -85,10 +89,14 @@ public final class OffsetApis {
                       if (!exchange.getView().isCurrent()) {
                         throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
                       }
-                      return CompletableFuture.completedFuture(group.store());
+                      int firstGeneration =
+                          isMember && !exchange.getSoftware().mayValidatePositions()
+                              ? group.membership().getFirstGeneration(request.memberId())
+                              : GroupStore.NO_GENERATION;
+                      return CompletableFuture.completedFuture(
+                          new CommitContext(group.store(), isMember, firstGeneration));
                     }));
-    return Results.mapAll(
-            request.topics(), topic -> commitTopic(exchange, store, topic, generation >= 0))
+    return Results.mapAll(request.topics(), topic -> commitTopic(exchange, context, topic))
         .thenApply(new OffsetCommitResponseData()::setTopics);
   }
 
@@ -114,16 +122,14 @@ public final class OffsetApis {
 
   private CompletableFuture<OffsetCommitResponseTopic> commitTopic(
       KafkaExchange exchange,
-      CompletableFuture<GroupStore> store,
-      OffsetCommitRequestTopic topic,
-      boolean isMember) {
+      CompletableFuture<CommitContext> context,
+      OffsetCommitRequestTopic topic) {
     return Results.mapAll(
             topic.partitions(),
             partition ->
-                store
+                context
                     .thenCompose(
-                        loaded ->
-                            commitPartition(exchange, loaded, topic.name(), partition, isMember))
+                        loaded -> commitPartition(exchange, loaded, topic.name(), partition))
                     .handle(
                         (_, failure) ->
                             failure == null
@@ -139,10 +145,9 @@ public final class OffsetApis {
 
   private CompletableFuture<Void> commitPartition(
       KafkaExchange exchange,
-      GroupStore store,
+      CommitContext context,
       String topic,
-      OffsetCommitRequestPartition partition,
-      boolean isMember) {
+      OffsetCommitRequestPartition partition) {
     var log = new LogName(topic, partition.partitionIndex());
     String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
     findPartitionError(exchange, log).maybeThrow();
@@ -169,11 +174,16 @@ public final class OffsetApis {
                           : Errors.COORDINATOR_LOAD_IN_PROGRESS)
                       .maybeThrow());
     }
-    return store.commitOffset(
-        log,
-        logId,
-        new GroupStore.CommittedOffset(partition.committedOffset(), leaderEpoch, metadata),
-        isMember);
+    return context
+        .store()
+        .commitOffset(
+            log,
+            logId,
+            new GroupStore.CommittedOffset(partition.committedOffset(), leaderEpoch, metadata),
+            context.isMember(),
+            leaderEpoch == LeaderEpochs.NO_EPOCH
+                ? context.firstGeneration()
+                : GroupStore.NO_GENERATION);
   }
 
   private static boolean exceedsLeaderEpoch(ClusterView view, LogName log, int clientEpoch) {
@@ -253,7 +263,8 @@ public final class OffsetApis {
       // The connection would be closed before the timeout.
       exchange.allowWaitWithoutControllers();
     }
-    CompletableFuture<Boolean> timeout = cluster.startTimer(GroupStore.VERIFICATION_TIMEOUT_MS);
+    CompletableFuture<Boolean> timeout =
+        cluster.startTimer(group.store().getVerificationTimeoutMs());
     var _ = verified.whenComplete((_, _) -> timeout.complete(false));
     return timeout.thenCompose(
         hasTimedOut ->

@@ -25,13 +25,14 @@ final class UnreadableLogs {
 
   /** Returns, on the loop, the unreadable {@code logs} in which the group has an offset. */
   CompletableFuture<List<LogName>> findUnverifiableLogs(
-      String groupId, List<LogName> logs, ClusterView view) {
-    return findUnreadableLogs(logs.stream().filter(log -> hasLog(view, log)).distinct().toList())
+      String groupId, List<LogName> logs, ClusterView view, long timeoutMs) {
+    return findUnreadableLogs(
+            logs.stream().filter(log -> hasLog(view, log)).distinct().toList(), timeoutMs)
         .thenCompose(unreadable -> filterLogs(unreadable, log -> hasOffset(groupId, log, view)));
   }
 
   /** Completes on the loop. A log that refuses the query, as a deleted one does, blocks nothing. */
-  CompletableFuture<List<LogName>> findUnreadableLogs(Collection<LogName> logs) {
+  CompletableFuture<List<LogName>> findUnreadableLogs(Collection<LogName> logs, long timeoutMs) {
     return filterLogs(
         logs,
         log ->
@@ -39,8 +40,7 @@ final class UnreadableLogs {
                 .getClient()
                 .getOffsetRange(log)
                 .handle((_, _) -> false)
-                .completeOnTimeout(
-                    true, GroupStore.VERIFICATION_TIMEOUT_MS, TimeUnit.MILLISECONDS));
+                .completeOnTimeout(true, timeoutMs, TimeUnit.MILLISECONDS));
   }
 
   private CompletableFuture<Boolean> hasOffset(String groupId, LogName log, ClusterView view) {

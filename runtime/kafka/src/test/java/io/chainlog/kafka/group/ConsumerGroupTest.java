@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.client.LogName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,23 @@ class ConsumerGroupTest {
     assertThat(response).isNotDone();
     completeWrites();
     assertThat(response.resultNow().assignment()).isEqualTo(member.memberId().getBytes(UTF_8));
+  }
+
+  @Test
+  void withholdsNoLogAfterTheGroupIsUnloaded() {
+    JoinGroupResponseData member = createStableGroup(null);
+    var request =
+        new SyncGroupRequestData()
+            .setMemberId(member.memberId())
+            .setGenerationId(member.generationId());
+
+    group.failRequests(Errors.NOT_COORDINATOR);
+
+    assertRefusal(
+        () -> {
+          var _ = group.withholdLogs(request, List.of(new LogName("parcels", 0)));
+        },
+        Errors.NOT_COORDINATOR);
   }
 
   @Test

@@ -7,14 +7,21 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.utils.Utils;
 
 /** A Kafka connection without retries, for exact request sequences in non-flexible versions. */
 public final class KafkaSocket implements AutoCloseable {
@@ -55,6 +62,35 @@ public final class KafkaSocket implements AutoCloseable {
     ByteBuffer frame = ByteBuffer.wrap(input.readNBytes(input.readInt()));
     response.read(new ByteBufferAccessor(frame.position(Integer.BYTES)), (short) version);
     return response;
+  }
+
+  public JoinGroupResponseData joinGroup(String groupId, String memberId, int sessionTimeoutMs)
+      throws IOException {
+    var request =
+        new JoinGroupRequestData()
+            .setGroupId(groupId)
+            .setMemberId(memberId)
+            .setSessionTimeoutMs(sessionTimeoutMs)
+            .setRebalanceTimeoutMs(600_000)
+            .setProtocolType("consumer");
+    request.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("range"));
+    return callApi(request, 1, new JoinGroupResponseData());
+  }
+
+  /** Sends the SyncGroup request of a group's only member. */
+  public SyncGroupResponseData syncGroup(
+      String groupId, JoinGroupResponseData member, Assignment assignment) throws IOException {
+    var memberAssignment =
+        new SyncGroupRequestData.SyncGroupRequestAssignment()
+            .setMemberId(member.memberId())
+            .setAssignment(Utils.toArray(ConsumerProtocol.serializeAssignment(assignment)));
+    var request =
+        new SyncGroupRequestData()
+            .setGroupId(groupId)
+            .setMemberId(member.memberId())
+            .setGenerationId(member.generationId())
+            .setAssignments(List.of(memberAssignment));
+    return callApi(request, 0, new SyncGroupResponseData());
   }
 
   /** Returns once the gateway knows that it has no contact with the controllers. */
