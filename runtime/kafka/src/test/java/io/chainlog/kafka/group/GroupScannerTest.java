@@ -38,11 +38,11 @@ class GroupScannerTest {
                 "gateway")) {
       Thread.ofPlatform().daemon().start(() -> refuseConnections(server));
       var scanner = new GroupScanner(new ClusterAccess(loop, () -> client, CompletableFuture::new));
-      Throwable firstFailure = catchThrowable(loop.submit(scanner::scanGroups).get()::join);
+      Throwable firstFailure = catchThrowable(CompletableFuture.completedFuture(scanner).thenComposeAsync(GroupScanner::scanGroups, loop)::join);
       assertThat(ChainlogException.findErrorCode(firstFailure)).isEqualTo(ErrorCode.OVERLOADED);
 
       refusalCode = ErrorCode.UNAUTHENTICATED;
-      Throwable secondFailure = catchThrowable(loop.submit(scanner::scanGroups).get()::join);
+      Throwable secondFailure = catchThrowable(CompletableFuture.completedFuture(scanner).thenComposeAsync(GroupScanner::scanGroups, loop)::join);
 
       assertThat(ChainlogException.findErrorCode(secondFailure))
           .isEqualTo(ErrorCode.UNAUTHENTICATED);
