@@ -38,11 +38,19 @@ class GroupScannerTest {
                 "gateway")) {
       Thread.ofPlatform().daemon().start(() -> refuseConnections(server));
       var scanner = new GroupScanner(new ClusterAccess(loop, () -> client, CompletableFuture::new));
-      Throwable firstFailure = catchThrowable(CompletableFuture.completedFuture(scanner).thenComposeAsync(GroupScanner::scanGroups, loop)::join);
+      Throwable firstFailure =
+          catchThrowable(
+              CompletableFuture.completedFuture(scanner)
+                      .thenComposeAsync(GroupScanner::scanGroups, loop)
+                  ::join);
       assertThat(ChainlogException.findErrorCode(firstFailure)).isEqualTo(ErrorCode.OVERLOADED);
 
       refusalCode = ErrorCode.UNAUTHENTICATED;
-      Throwable secondFailure = catchThrowable(CompletableFuture.completedFuture(scanner).thenComposeAsync(GroupScanner::scanGroups, loop)::join);
+      Throwable secondFailure =
+          catchThrowable(
+              CompletableFuture.completedFuture(scanner)
+                      .thenComposeAsync(GroupScanner::scanGroups, loop)
+                  ::join);
 
       assertThat(ChainlogException.findErrorCode(secondFailure))
           .isEqualTo(ErrorCode.UNAUTHENTICATED);
