@@ -1,8 +1,8 @@
 # slow-uplink (open): healthy members are removed behind a member with a saturated uplink
 
 - **Found by:** a model developer, on further seeds of `SlowLinkScenarioTest`. It was not run on real processes.
-- **Symptom:** Four nodes send at 4 MB/s, the load is 2 MB/s, and one middle's uplink falls to 1 MB/s. Of 20 distinct simulated runs, 14 ended
-  with full throughput, with that node as tail or outside the chain. In the other 6, members were still being removed 40 s later, and
+- **Symptom:** Four nodes send at 4 MB/s, the load is 2 MB/s, and one middle's uplink falls to 1 MB/s. Of 20 distinct simulated runs, 15 ended
+  with full throughput, with that node as tail or outside the chain. In the other 5, members were still being removed 40 s later, and
   as few as 16 of 100 appends committed in 5 s. No promise of safety was broken.
 - **Cause:** Probes wait behind batches in both directions of the link, so both ends report each other with the same delay. Probes on the
   sender's other connections can stay prompt. The controller breaks that tie against the later member, which is the healthy receiver.
