@@ -7,3 +7,5 @@
 - **Test:** `RestoreTest.refusesAdoptionThatGivesUpDirectoryThatItsPreviewKept` failed without the fix.
 - **Rerun:** Its script passed in one run, and so did its control.
 - **Cost:** One entry in `cluster history` for each distinct preview.
+- **Same mistake:** A preview of `node declare-lost` for a running node's earlier directory also confirmed the loss of its current one, if the node
+  had stopped since. It now uses the same record. `DataDirectoryTest.refusesLossOfCurrentDirectoryAfterPreviewOfEarlierOne` and a new script failed without that.

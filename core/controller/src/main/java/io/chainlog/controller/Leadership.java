@@ -344,7 +344,7 @@ final class Leadership {
                             getReconciler().getObserver(),
                             environment::generateRandomLong,
                             nowMs)
-                        .planRequest(request, timeMs));
+                        .planRequest(request, call.condition().baseRevision(), timeMs));
   }
 
   /** Follows the application of a command, which has put {@code changes} into effect. */

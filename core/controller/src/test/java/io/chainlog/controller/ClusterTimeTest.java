@@ -292,6 +292,22 @@ class ClusterTimeTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "t29-1", message = "time of a restarted leader")
+  void ignoresFastClockOfOnlyRunningHostAfterRestartOfLeader() {
+    var cluster = new ModelCluster(2);
+    long trueTimeMs = cluster.scheduler.getWallClockMillis();
+    NodeDescriptor absentNode = cluster.nodes.getLast().createPoll().node();
+    var clock =
+        new ClockEstimator(
+            () -> trueTimeMs + 100_000, () -> trueTimeMs - 70_000, () -> Stream.of(absentNode));
+    cluster.nodes.getFirst().clockSkewMs = 100_000;
+
+    clock.recordPoll(cluster.nodes.getFirst().createPoll(), 0);
+
+    assertThat(clock.getEstimate().getTime(0)).as("time of a restarted leader").isEqualTo(ClusterTime.PENDING);
+  }
+
+  @Test
   void takesNoTimeFromReplayOfOldCommands() {
     var cluster = new ModelCluster(2);
     cluster.sendAdmin(new AdminRequest.CreateTopic(ModelCluster.TOPIC, 1, 2, 2, 0, 0));

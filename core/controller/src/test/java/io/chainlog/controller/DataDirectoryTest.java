@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.cluster.admin.AdminCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.admin.AdminRequest;
@@ -238,6 +239,27 @@ class DataDirectoryTest {
     cluster.waitUntilWhole(5000);
     cluster.assertRefusal(
         cluster.sendAdmin(new AdminRequest.DeclareNodeLost(node.id, false)), "may be running");
+  }
+
+  @Test
+  void refusesLossOfCurrentDirectoryAfterPreviewOfEarlierOne() {
+    var cluster = startChain(2, 2);
+    ModelNode node = cluster.getMember(1);
+    restartWithEmptyDirectory(cluster, node);
+    var confirmation = new AdminRequest.DeclareNodeLost(node.id, false);
+    AdminCondition condition = previewLoss(cluster, node);
+    node.killProcess();
+    cluster.runFor(5000);
+
+    cluster.assertRefusal(cluster.sendAdmin(confirmation, condition), "repeat the preview");
+    assertThat(cluster.sendAdmin(confirmation, previewLoss(cluster, node)))
+        .isInstanceOf(AdminResponse.Result.class);
+  }
+
+  private static AdminCondition previewLoss(ModelCluster cluster, ModelNode node) {
+    cluster.sendAdmin(new AdminRequest.DeclareNodeLost(node.id, true));
+    var current = (AdminResponse.Revision) cluster.sendAdmin(new AdminRequest.GetRevision());
+    return new AdminCondition(0, current.revision(), 0);
   }
 
   private static void restartWithEmptyDirectory(ModelCluster cluster, ModelNode node) {

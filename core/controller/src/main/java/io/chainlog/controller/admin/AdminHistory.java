@@ -114,7 +114,7 @@ public final class AdminHistory {
                             "The controllers have restarted during a recovery, so earlier previews are outdated."))));
   }
 
-  private @Nullable String findConflict(
+  @Nullable String findConflict(
       List<AdminChange> history, long baseRevision, AdminRequest request) {
     if (baseRevision == 0) {
       return null;
@@ -126,7 +126,7 @@ public final class AdminHistory {
     String json = AdminJson.encodeJson(request);
     return history.stream()
         .filter(change -> change.revision() > baseRevision)
-        .filter(change -> !change.subject().equals(AdoptionPreviews.SUBJECT))
+        .filter(change -> !change.subject().startsWith(DirectoryPreviews.SUBJECT_PREFIX))
         .filter(change -> !(isIdempotent(request) && change.request().equals(json)))
         .filter(
             change ->

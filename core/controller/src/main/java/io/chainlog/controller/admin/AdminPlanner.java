@@ -33,15 +33,15 @@ public final class AdminPlanner {
     this.nowMs = nowMs;
   }
 
-  public AdminOutcome planRequest(AdminRequest request, long clusterTimeMs) {
+  public AdminOutcome planRequest(AdminRequest request, long baseRevision, long clusterTimeMs) {
     try {
-      return dispatchRequest(request, clusterTimeMs);
+      return dispatchRequest(request, baseRevision, clusterTimeMs);
     } catch (AdminException exception) {
       return AdminOutcome.createAnswer(exception.toResponse());
     }
   }
 
-  private AdminOutcome dispatchRequest(AdminRequest request, long clusterTimeMs) {
+  private AdminOutcome dispatchRequest(AdminRequest request, long baseRevision, long clusterTimeMs) {
     Placement placement = observer.createPlacement(nowMs);
     return switch (request) {
       case AdminRequest.ListTopics _ ->
@@ -78,7 +78,11 @@ public final class AdminPlanner {
           selectNode(drain.node()).drainNode(drain.preview(), placement);
       case AdminRequest.UndrainNode undrain -> selectNode(undrain.node()).undrainNode();
       case AdminRequest.RemoveNode remove -> selectNode(remove.node()).removeNode(remove.preview());
-      case AdminRequest.DeclareNodeLost lost -> selectNode(lost.node()).declareLost(lost.preview());
+      case AdminRequest.DeclareNodeLost lost -> {
+        NodeOperations operations = selectNode(lost.node());
+        yield new DirectoryPreviews(state, lost, List.of(operations.getNode()))
+            .guardOutcome(operations.declareLost(lost.preview()), baseRevision, clusterTimeMs);
+      }
       case AdminRequest.CheckSafeToStop check -> viewMaintenance().checkSafeToStop(check.node());
       case AdminRequest.BeginMaintenance begin ->
           viewMaintenance().beginMaintenance(begin, clusterTimeMs);

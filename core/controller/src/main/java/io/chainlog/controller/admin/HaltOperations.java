@@ -40,19 +40,14 @@ public final class HaltOperations {
           new ForkDetector(state, observations, nowMs).checkSingleHistory(adopt.trustedNodes());
           LogIdConflicts.checkTombstones(state, observations);
           LogIdConflicts.checkListedTopics(state, observations);
-          var previews = new AdoptionPreviews(state, observations.viewNodes(nowMs));
-          if (!adopt.preview()) {
-            previews.checkDirectories(baseRevision);
-          }
-
           AdminOutcome outcome =
               new Adoption(state, guard, nowMs)
                   .planAdoption(clusterTimeMs, random.getAsLong(), adopt.preview());
-          yield adopt.preview()
-              ? new AdminOutcome(previews.planRecord(adopt, clusterTimeMs), outcome.response())
-              : outcome;
+          yield new DirectoryPreviews(state, adopt, observations.viewNodes(nowMs))
+              .guardOutcome(outcome, baseRevision, clusterTimeMs);
         }
-        case AdminRequest.DeclareNodeLost lost -> planLoss(lost);
+        case AdminRequest.DeclareNodeLost lost ->
+            new DirectoryPreviews(state, lost, List.of()).guardOutcome(planLoss(lost), baseRevision, clusterTimeMs);
         default ->
             AdminOutcome.createAnswer(
                 new AdminResponse.Failure(

@@ -23,6 +23,10 @@ final class NodeOperations {
     views = allViews.stream().filter(view -> view.replicas().containsKey(node.getId())).toList();
   }
 
+  NodeView getNode() {
+    return node;
+  }
+
   /** Returns whether the log needs the node as a member or, if not whole, as a source. */
   static boolean isNeeded(ChainView view, NodeView node) {
     return view.log().dependsOnStorage(node.getIdentity())

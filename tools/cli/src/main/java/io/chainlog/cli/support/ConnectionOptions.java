@@ -118,7 +118,8 @@ public final class ConnectionOptions {
       result = admin.sendChange(request, base);
       // These previews can take a revision, and must print the new one.
       if ((request instanceof AdminRequest.AcceptDataLoss loss && loss.preview())
-          || (request instanceof AdminRequest.AdoptNodeState adoption && adoption.preview())) {
+          || (request instanceof AdminRequest.AdoptNodeState adoption && adoption.preview())
+ || (request instanceof AdminRequest.DeclareNodeLost lost && lost.preview())) {
         base = admin.fetchRevision();
         result = admin.sendChange(request, base);
       }
