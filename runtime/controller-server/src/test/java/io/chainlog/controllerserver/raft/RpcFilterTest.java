@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import io.chainlog.testkit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -413,17 +414,9 @@ class RpcFilterTest {
     assertThat(getLogDirectory().resolve("raft-meta")).content().contains("term=3", "votedFor=c1");
   }
 
-  /** The test holds the writer's lock, as a slow sync would. */
   @Test
   void extendsElectionAfterSlowTermWrite() throws Exception {
-    var vote = new FutureTask<>(() -> server.requestVote(createVoteRequest(PEER_ID, LOCAL_ID, 1)));
-    synchronized (voter.getDivision().getRaftStorage().getMetadataFile()) {
-      Thread thread = Thread.ofPlatform().start(vote);
-      TestGroup.createWait()
-          .during(Duration.ofSeconds(2))
-          .until(() -> thread.getState() == Thread.State.BLOCKED);
-    }
-    vote.get();
+    grantVoteWithSlowTermWrite();
     assertThat(voter.getDivision().properties().minRpcTimeoutMs()).isGreaterThan(7000);
     var callCount = new AtomicLong();
 
@@ -437,6 +430,30 @@ class RpcFilterTest {
         createVoteRequest(LOCAL_ID, PEER_ID, 1));
 
     assertThat(callCount).hasValue(2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "t29-7", message = "election timeout on a fast disk")
+  void shortensElectionTimeoutOnceDiskIsFastAgain() throws Exception {
+    grantVoteWithSlowTermWrite();
+
+    filter.handleAppend(server::appendEntriesAsync, createAppend(1, 1)).get();
+
+                assertThat(AdaptiveTimeouts.getExtensionMs(voter.getDivision()))
+                    .as("election timeout on a fast disk")
+                    .isZero();
+  }
+
+  /** The test holds the writer's lock, as a slow sync would. */
+  private void grantVoteWithSlowTermWrite() throws Exception {
+    var vote = new FutureTask<>(() -> server.requestVote(createVoteRequest(PEER_ID, LOCAL_ID, 1)));
+    synchronized (voter.getDivision().getRaftStorage().getMetadataFile()) {
+      Thread thread = Thread.ofPlatform().start(vote);
+      TestGroup.createWait()
+          .during(Duration.ofSeconds(2))
+          .until(() -> thread.getState() == Thread.State.BLOCKED);
+    }
+    vote.get();
   }
 
   private void writeVote(long term, RaftPeerId candidateId) throws IOException {
