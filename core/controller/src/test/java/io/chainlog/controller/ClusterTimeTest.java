@@ -304,7 +304,9 @@ class ClusterTimeTest {
 
     clock.recordPoll(cluster.nodes.getFirst().createPoll(), 0);
 
-    assertThat(clock.getEstimate().getTime(0)).as("time of a restarted leader").isEqualTo(ClusterTime.PENDING);
+    assertThat(clock.getEstimate().getTime(0))
+        .as("time of a restarted leader")
+        .isEqualTo(ClusterTime.PENDING);
   }
 
   @Test

@@ -1,8 +1,8 @@
 package io.chainlog.controller;
 
-import io.chainlog.cluster.admin.AdminCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.testkit.ExpectedFailure;

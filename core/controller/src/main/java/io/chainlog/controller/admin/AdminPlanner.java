@@ -41,7 +41,8 @@ public final class AdminPlanner {
     }
   }
 
-  private AdminOutcome dispatchRequest(AdminRequest request, long baseRevision, long clusterTimeMs) {
+  private AdminOutcome dispatchRequest(
+      AdminRequest request, long baseRevision, long clusterTimeMs) {
     Placement placement = observer.createPlacement(nowMs);
     return switch (request) {
       case AdminRequest.ListTopics _ ->

@@ -57,13 +57,15 @@ final class DirectoryPreviews {
     long revision = Math.max(state.getNextAdminRevision(), timeMs);
     return List.of(
         new Change.RecordAdminChange(
-            new AdminChange(revision, timeMs, 0, "", subject, AdminJson.encodeJson(request), effects)));
+            new AdminChange(
+                revision, timeMs, 0, "", subject, AdminJson.encodeJson(request), effects)));
   }
 
   /** The sender has seen one of the previews from {@code baseRevision} on, unless that is 0. */
   private void checkDirectories(long baseRevision) {
     if (baseRevision == 0
-        || new AdminHistory(state).findConflict(state.getAdminChanges(), baseRevision, request) != null) {
+        || new AdminHistory(state).findConflict(state.getAdminChanges(), baseRevision, request)
+            != null) {
       return;
     }
 

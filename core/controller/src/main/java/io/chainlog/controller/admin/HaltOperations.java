@@ -47,7 +47,8 @@ public final class HaltOperations {
               .guardOutcome(outcome, baseRevision, clusterTimeMs);
         }
         case AdminRequest.DeclareNodeLost lost ->
-            new DirectoryPreviews(state, lost, List.of()).guardOutcome(planLoss(lost), baseRevision, clusterTimeMs);
+            new DirectoryPreviews(state, lost, List.of())
+                .guardOutcome(planLoss(lost), baseRevision, clusterTimeMs);
         default ->
             AdminOutcome.createAnswer(
                 new AdminResponse.Failure(

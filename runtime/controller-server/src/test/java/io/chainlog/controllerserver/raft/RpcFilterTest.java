@@ -1,6 +1,5 @@
 package io.chainlog.controllerserver.raft;
 
-import io.chainlog.testkit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.controllerserver.filter.PeerStatus;
+import io.chainlog.testkit.ExpectedFailure;
 import io.chainlog.transport.security.CredentialClock;
 import io.chainlog.transport.security.SecurityConfig;
 import java.io.IOException;
@@ -439,9 +439,9 @@ class RpcFilterTest {
 
     filter.handleAppend(server::appendEntriesAsync, createAppend(1, 1)).get();
 
-                assertThat(AdaptiveTimeouts.getExtensionMs(voter.getDivision()))
-                    .as("election timeout on a fast disk")
-                    .isZero();
+    assertThat(AdaptiveTimeouts.getExtensionMs(voter.getDivision()))
+        .as("election timeout on a fast disk")
+        .isZero();
   }
 
   /** The test holds the writer's lock, as a slow sync would. */

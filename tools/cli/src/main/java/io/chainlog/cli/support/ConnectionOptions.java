@@ -119,7 +119,7 @@ public final class ConnectionOptions {
       // These previews can take a revision, and must print the new one.
       if ((request instanceof AdminRequest.AcceptDataLoss loss && loss.preview())
           || (request instanceof AdminRequest.AdoptNodeState adoption && adoption.preview())
- || (request instanceof AdminRequest.DeclareNodeLost lost && lost.preview())) {
+          || (request instanceof AdminRequest.DeclareNodeLost lost && lost.preview())) {
         base = admin.fetchRevision();
         result = admin.sendChange(request, base);
       }
