@@ -2,6 +2,7 @@ package io.chainlog.client.queue;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.NewEntry;
+import io.chainlog.platform.DiskOperation;
 import io.chainlog.platform.DurableFiles;
 import io.chainlog.protocol.ErrorCode;
 import java.io.ByteArrayOutputStream;
@@ -192,7 +193,12 @@ final class EventJournal implements Closeable {
             ErrorCode.DISK_FULL,
             "queue directory=%s is at its limit, maxBytes=%d".formatted(directory, maxBytes));
       }
-      reserve.runAppend(() -> appendRecord(record, position, isRepeated));
+      DiskOperation append = () -> appendRecord(record, position, isRepeated);
+      if (isRepeated) {
+        reserve.runResend(record.length, append);
+      } else {
+        reserve.runAppend(append);
+      }
     }
   }
 

@@ -51,8 +51,12 @@ final class UndeliverableStore {
     encodeProperties(event).store(text, null);
     Path payloadFile = directory.resolve(requestId + PAYLOAD_SUFFIX);
     Path propertiesFile = directory.resolve(requestId + PROPERTIES_SUFFIX);
-    reserve.runCopy(() -> writeFile(payloadFile, event.entry().payload()));
-    reserve.runCopy(() -> writeFile(propertiesFile, text.toByteArray()));
+    reserve.runSave(
+        (long) event.entry().payload().length + text.size(),
+        () -> {
+          writeFile(payloadFile, event.entry().payload());
+          writeFile(propertiesFile, text.toByteArray());
+        });
     return payloadFile;
   }
 

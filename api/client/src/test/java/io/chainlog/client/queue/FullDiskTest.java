@@ -156,6 +156,33 @@ class FullDiskTest {
   }
 
   @Test
+  void keepsReserveAndOneSegmentFreeOfUndeliverableCopies() throws Exception {
+    File disk = createDisk(3 << 20);
+    var reserve = new QueueReserve(disk, 20 << 20);
+
+    assertThatIOException()
+        .isThrownBy(
+            () -> {
+              for (int index = 0; index < 100; index++) {
+                reserve.runSave(65_536, () -> writeBytes(disk, 65_536));
+              }
+            });
+
+    assertThat(directory).isDirectoryContaining("glob:**/copy*");
+    assertThat(directory.resolve("reserve")).hasSize(1088 << 10);
+    assertThat(disk.getUsableSpace()).isGreaterThanOrEqualTo(1 << 20);
+  }
+
+  @Test
+  void resendsIntoTheReserve() throws Exception {
+    File disk = createDisk(3 << 20);
+    var reserve = new QueueReserve(disk, 20 << 20);
+    reserve.runAppend(() -> writeBytes(disk, (int) disk.getUsableSpace()));
+
+    assertThatNoException().isThrownBy(() -> reserve.runResend(1000, () -> writeBytes(disk, 1000)));
+  }
+
+  @Test
   void delaysAppendWhileCopyMayFillTheDisk() throws Exception {
     var reserve = new QueueReserve(directory, 1);
     var append =
@@ -282,10 +309,25 @@ class FullDiskTest {
     }
   }
 
-  private long sumFileBytes() throws IOException {
-    try (Stream<Path> files = Files.list(directory)) {
-      return files.map(Path::toFile).mapToLong(File::length).sum();
+  private long sumFileBytes() {
+    return Stream.of(directory.toFile().listFiles()).mapToLong(File::length).sum();
+  }
+
+  @SuppressWarnings("serial")
+  private File createDisk(long capacityBytes) {
+    return new File(directory.toString()) {
+      @Override
+      public long getUsableSpace() {
+        return capacityBytes - sumFileBytes();
+      }
+    };
+  }
+
+  private void writeBytes(File disk, int byteCount) throws IOException {
+    if (disk.getUsableSpace() < byteCount) {
+      throw new IOException("No space left on device");
     }
+    Files.write(Files.createTempFile(directory, "copy", null), new byte[byteCount]);
   }
 
   private static UndeliverableEvent waitForListedEvent(DiskQueue queue) throws Exception {
