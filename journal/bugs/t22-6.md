@@ -17,4 +17,4 @@
 - **Fix:** If `identity` cannot be replaced, its one differing byte is overwritten. A binding that cannot be written to `topics` becomes the name of an empty file (`BindingMarkers`), which is created or renamed atomically and synced before an event is sent. A torn record that cannot be saved stays in its segment, and delays no event.
 - **Test:** `DiskQueueTest.opensFormat1WhileItsConversionCannotBeWritten`, `FullDiskTest.bindsTopicWithoutWritingData` and `sendsEventsOfSegmentWhoseTornRecordCannotBeSaved`. Seen to fail without the fix.
 - **Rerun:** All 4,061 events arrive from a full tmpfs of 4 MiB, and all 12,181 from one of 12 MiB, which then accepts new events.
-- **Limit:** On 4 MiB, the only segment has a torn record, so it stays until a block is free, and `waitUntilSent` reports the full disk. A full [copy-on-write file system](queue-copy-on-write.md) refuses the overwrite.
+- **Limit:** On 4 MiB, the only segment has a torn record, so it stays until a block is free. Meanwhile the queue refuses new events, and `waitUntilSent` reports the full disk. A full [copy-on-write file system](queue-copy-on-write.md) refuses the overwrite.

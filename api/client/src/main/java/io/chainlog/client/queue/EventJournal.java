@@ -297,6 +297,12 @@ final class EventJournal implements Closeable {
     reserve.runWrite(() -> directory.overwriteChecksums(base, checksums, !mark.isSaved()));
   }
 
+  /** One step, because a compaction after the mark would release the event's space as well. */
+  synchronized void markAndFinishEvent(QueuedEvent event, ResultMark mark) throws IOException {
+    markEvent(event, mark);
+    finishEvent(event);
+  }
+
   /** Returns whether a restart would send an acknowledged event again. */
   boolean hasUnmarkedEvents() {
     return unmarkedPositions.values().stream().anyMatch(position -> position >= finishedPosition);

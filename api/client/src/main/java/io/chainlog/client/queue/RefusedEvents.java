@@ -248,7 +248,6 @@ final class RefusedEvents {
   }
 
   private void finishEvent(Refusal refusal) throws IOException {
-    journal.markEvent(refusal.event(), refusal.createMark(/* isSaved= */ true));
-    journal.finishEvent(refusal.event());
+    journal.markAndFinishEvent(refusal.event(), refusal.createMark(/* isSaved= */ true));
   }
 }
