@@ -215,7 +215,10 @@ public final class ChainlogClient implements AutoCloseable {
     return handle.callCore(core -> core.getOffsetRangeFromMember(address, log));
   }
 
-  /** Returns the offset to which a size limit of {@code byteCount} would trim the log now. For the command line's preview; not a supported API. */
+  /**
+   * Returns the offset to which a size limit of {@code byteCount} would trim the log now. For the
+   * command line's preview; not a supported API.
+   */
   public CompletableFuture<Long> findOffsetBySize(LogName log, long byteCount) {
     Arguments.checkNonNegative("byteCount", byteCount);
     return handle.callCore(core -> core.findOffsetBySize(log, byteCount));

@@ -28,7 +28,8 @@ final class QueueReserve {
   QueueReserve(File directory, long maxBytes) {
     this.directory = directory;
     long segmentBytes = Math.min(EventJournal.SEGMENT_BYTES, maxBytes / 4);
-    sharedReserve = new SpaceReserve(directory.toPath().resolve("reserve"), (64 << 10) + segmentBytes);
+    sharedReserve =
+        new SpaceReserve(directory.toPath().resolve("reserve"), (64 << 10) + segmentBytes);
     sendReserve = new SpaceReserve(directory.toPath().resolve("send-reserve"), SEND_RESERVE_BYTES);
   }
 
@@ -70,8 +71,8 @@ final class QueueReserve {
   }
 
   /**
-   * Runs a repeatable rewrite of a segment, for which sending does not wait. It excludes appends, because
-   * a copy that does not fit fills the file system until it has failed.
+   * Runs a repeatable rewrite of a segment, for which sending does not wait. It excludes appends,
+   * because a copy that does not fit fills the file system until it has failed.
    */
   synchronized void runCopy(DiskOperation copy) throws IOException {
     sharedReserve.runWrite(
