@@ -8,3 +8,4 @@
 - **Test:** `RestoreTest.raisesTopicGenerationAtEachRestoreOfAllDirectories` failed without the fix.
 - **Rerun:** Its script passed in one run.
 - **Cost:** After a restart of the whole cluster, clients connect and resolve once more. From then on they skip a restarted node until it has a chain table, as after an adoption.
+- **Limit:** By reading: if the lost history took its generation from a fast cluster time, the restored one is lower. Running clients then fail as in [restored-generation](restored-generation.md).

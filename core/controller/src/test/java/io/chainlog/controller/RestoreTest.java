@@ -878,6 +878,19 @@ class RestoreTest {
     assertThat(cluster.listTopics()).hasSize(1);
   }
 
+  @Test
+  void refusesTrustedNodeWithUnknownLeaderAndDeletionThatRestoreHasUndone() {
+    spare.catalog = restoreAllDirectoriesAfterDeletion(cluster.nodes);
+    startRestoredCopy(spare);
+    cluster.restartControllers(cluster.core.createSnapshot());
+    cluster.runFor(5000);
+
+    assertRefusal(ADOPT, "a history that the cluster has left");
+    assertRefusal(
+        new AdminRequest.AdoptNodeState(List.of(spare.id), false),
+        "a history that the cluster has left");
+  }
+
   /** Returns the catalog in which {@code spare} had the deletion. */
   private CatalogRecord.Stored restoreAllDirectoriesAfterDeletion(List<ModelNode> restoredNodes) {
     CatalogRecord.Stored backup = spare.catalog;

@@ -193,7 +193,7 @@ public final class Adoption {
           "No node has a catalog, so this list may be incomplete. Start every node first, because one that returns later is rejected.");
     } else if (!observations.hasConflict() && !observations.canConfirmTable()) {
       effects.add(
-          "Most nodes have lost their catalogs, so this list lacks any node that joined after a backup of the controllers. Start every node first.");
+          "No running node has a newer catalog than the controllers, so this list lacks any node that joined after a backup of them. Start every node first.");
     }
     SortedMap<String, NodeRecord> records = observations.mergeNodeRecords();
     for (NodeView node : nodes) {

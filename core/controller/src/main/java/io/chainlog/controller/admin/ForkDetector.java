@@ -44,6 +44,16 @@ final class ForkDetector {
         throw AdminException.rejectNode(nodeId);
       }
     }
+    // This fork is proven, so no trust overrides it.
+    List<Observation> outdatedNodes =
+        voters.stream().filter(node -> node.catalog() != null).filter(this::hasTableContinuedWithout).toList();
+    // As in the checks below, a majority counts as the original.
+    if (!outdatedNodes.isEmpty() && 2 * outdatedNodes.size() <= voters.size()) {
+      throw AdminException.rejectState(
+          "the nodes %s have a history that the cluster has left, as after a restore, and their catalogs could delete its later entries; stop them and declare them lost"
+              .formatted(formatNodes(outdatedNodes)));
+    }
+
     // A node that agrees with the table sends no catalog.
     List<Observation> suspects =
         voters.stream()
@@ -64,15 +74,6 @@ final class ForkDetector {
                                 !getCatalog(newest).lineage().containsStamp(node.poll().stamp()))
                         .toList(),
                     "have another history than " + formatNodes(List.of(newest))));
-
-    List<Observation> outdatedNodes =
-        suspects.stream().filter(this::hasTableContinuedWithout).toList();
-    // As in the checks above, a majority counts as the original.
-    if (!outdatedNodes.isEmpty() && 2 * outdatedNodes.size() <= voters.size()) {
-      throw AdminException.rejectState(
-          "the nodes %s have a history that the cluster has left, as after a restore, and their catalogs could delete its later entries; stop them and declare them lost"
-              .formatted(formatNodes(outdatedNodes)));
-    }
   }
 
   /**
