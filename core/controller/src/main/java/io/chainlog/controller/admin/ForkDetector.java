@@ -46,7 +46,10 @@ final class ForkDetector {
     }
     // This fork is proven, so no trust overrides it.
     List<Observation> outdatedNodes =
-        voters.stream().filter(node -> node.catalog() != null).filter(this::hasTableContinuedWithout).toList();
+        voters.stream()
+            .filter(node -> node.catalog() != null)
+            .filter(this::hasTableContinuedWithout)
+            .toList();
     // As in the checks below, a majority counts as the original.
     if (!outdatedNodes.isEmpty() && 2 * outdatedNodes.size() <= voters.size()) {
       throw AdminException.rejectState(
