@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.CatalogRecord;
@@ -779,11 +780,27 @@ class RestoreTest {
 
   @Test
   void raisesTopicGenerationAtEachRestoreOfAllDirectories() {
+    assertThat(restoreAllDirectoriesTwice()).doesNotContain(0L).doesNotHaveDuplicates().isSorted();
+  }
+
+  @Test
+  void repeatsNoTopicGenerationIfThatOfBackupIsFromFastClock() {
+    cluster.nodes.forEach(node -> node.clockSkewMs = 7_200_000);
+    long backupGeneration = restoreAllDirectoriesTwice().getLast();
+    cluster.nodes.forEach(node -> node.clockSkewMs = 0);
+
+    assertThat(restoreAllDirectoriesTwice())
+        .allMatch(generation -> generation > backupGeneration)
+        .doesNotHaveDuplicates();
+  }
+
+  /** Returns the topic generation after each restore. */
+  private List<Long> restoreAllDirectoriesTwice() {
+    var generations = new ArrayList<Long>();
     byte[] backup = cluster.core.createSnapshot();
     var catalogs = cluster.nodes.stream().map(node -> node.catalog).toList();
 
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
-      long generation = getTopicGeneration();
       cluster.nodes.forEach(ModelNode::killProcess);
       cluster.restartControllers(backup);
       for (ModelNode node : cluster.nodes) {
@@ -794,8 +811,10 @@ class RestoreTest {
       cluster.runFor(5000);
 
       assertThat(cluster.getStatus().halt()).isEmpty();
-      assertThat(getTopicGeneration()).isGreaterThan(generation);
+      generations.add(getTopicGeneration());
     }
+
+    return generations;
   }
 
   @Test

@@ -219,7 +219,7 @@ public final class StaleStateGuard {
     List<NodeView> nodes = observations.viewNodes(nowMs).stream().filter(NodeView::isLive).toList();
     return 2 * nodes.stream().filter(node -> node.hasTable(1)).count() > nodes.size()
         ? restore.topicGeneration()
-        : Math.max(restore.topicGeneration() + 1, clusterTimeMs);
+        : RestoreRecord.computeNextGeneration(restore.topicGeneration(), clusterTimeMs, state.getLineage().getLeadershipId());
   }
 
   /**
