@@ -164,7 +164,10 @@ public final class Adoption {
     }
     // The table may also have lost an earlier adoption, so a counter alone could repeat a value.
     long topicGeneration =
-RestoreRecord.computeNextGeneration(Math.max(settings.restore().topicGeneration(), catalog.topicGeneration()), clusterTimeMs, state.getLineage().getLeadershipId());
+        RestoreRecord.computeNextGeneration(
+            Math.max(settings.restore().topicGeneration(), catalog.topicGeneration()),
+            clusterTimeMs,
+            state.getLineage().getLeadershipId());
     int minLogId =
         nextLogId + (nodes.stream().allMatch(NodeView::isLive) ? 0 : SKIPPED_LOG_ID_COUNT);
     var restore =

@@ -219,7 +219,8 @@ public final class StaleStateGuard {
     List<NodeView> nodes = observations.viewNodes(nowMs).stream().filter(NodeView::isLive).toList();
     return 2 * nodes.stream().filter(node -> node.hasTable(1)).count() > nodes.size()
         ? restore.topicGeneration()
-        : RestoreRecord.computeNextGeneration(restore.topicGeneration(), clusterTimeMs, state.getLineage().getLeadershipId());
+        : RestoreRecord.computeNextGeneration(
+            restore.topicGeneration(), clusterTimeMs, state.getLineage().getLeadershipId());
   }
 
   /**

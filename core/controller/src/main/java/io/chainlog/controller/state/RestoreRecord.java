@@ -40,11 +40,13 @@ public record RestoreRecord(
       new RestoreRecord(0, "", 0, 0, 0, false, List.of(), 0, List.of(), 0);
 
   /**
-   * Returns a generation above {@code previous} that no lost history is likely to have used. After a
-   * fast clock the time cannot provide one, so the random {@code leadershipId} does.
+   * Returns a generation above {@code previous} that no lost history is likely to have used. After
+   * a fast clock the time cannot provide one, so the random {@code leadershipId} does.
    */
   public static long computeNextGeneration(long previous, long clusterTimeMs, long leadershipId) {
-    return clusterTimeMs > previous ? clusterTimeMs : previous + 1 + Math.floorMod(leadershipId, 1 << 20);
+    return clusterTimeMs > previous
+        ? clusterTimeMs
+        : previous + 1 + Math.floorMod(leadershipId, 1 << 20);
   }
 
   public RestoreRecord confirmTable(
