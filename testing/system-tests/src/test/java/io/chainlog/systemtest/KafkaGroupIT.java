@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.EOFException;
+import org.apache.kafka.common.errors.RetriableException;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.checkpoint.CheckpointTopic;
 import io.chainlog.launcher.LocalCluster;
@@ -293,6 +295,36 @@ final class KafkaGroupIT {
 
       assertThat(Errors.forCode(socket.syncGroup("billing", member, ASSIGNMENT).errorCode()))
           .isEqualTo(isCopy ? Errors.NONE : Errors.NOT_COORDINATOR);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, Integer.MAX_VALUE})
+  void decidesNoCommitByTheEpochOfAnUnconfirmedTable(int leaderEpoch) throws Exception {
+    LocalProcess holder = commitAtSeparateHolder();
+    int coordinatorIndex = 1 - cluster.getNodes().indexOf(holder);
+    var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(1).setCommittedLeaderEpoch(leaderEpoch);
+    var topic = new OffsetCommitRequestData.OffsetCommitRequestTopic().setName(PARTITION.topic()).setPartitions(List.of(partition));
+
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().get(coordinatorIndex))) {
+      var member = socket.joinGroup("billing", "", /* sessionTimeoutMs= */ 600_000);
+      assertThat(socket.syncGroup("billing", member, ASSIGNMENT).errorCode()).isZero();
+      var request =
+          new OffsetCommitRequestData()
+              .setGroupId("billing")
+              .setMemberId(member.memberId())
+              .setGenerationIdOrMemberEpoch(member.generationId())
+              .setTopics(List.of(topic));
+      // To the coordinator, this equals a partition from all servers.
+      holder.killProcess();
+      cluster.getControllers().getFirst().pauseProcess();
+
+      assertThatThrownBy(
+              () -> {
+                var response = socket.callApi(request, 6, new OffsetCommitResponseData());
+                Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode()).maybeThrow();
+              })
+          .isInstanceOfAny(RetriableException.class, EOFException.class);
     }
   }
 

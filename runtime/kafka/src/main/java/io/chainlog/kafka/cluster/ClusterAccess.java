@@ -31,6 +31,16 @@ public record ClusterAccess(
   }
 
   /**
+   * Returns a view with every change that committed before this call. A view that {@linkplain
+   * ClusterView#isCurrent is current} can be seconds old if the node has just been cut off.
+   */
+  public CompletableFuture<ClusterView> fetchConfirmedView() {
+    return getView()
+        .thenCompose(view -> getClient().confirmControllerContact(view.getLocalAddress()))
+        .thenCompose(_ -> getView());
+  }
+
+  /**
    * Returns the result of {@code query}, or a retryable failure after {@link #RANGE_TIMEOUT_MS}.
    */
   public CompletableFuture<LogRange> applyRangeTimeout(CompletableFuture<LogRange> query) {

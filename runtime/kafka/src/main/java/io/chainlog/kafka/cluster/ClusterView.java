@@ -164,6 +164,10 @@ public final class ClusterView {
     return clientAddresses.getOrDefault(nodeId, "");
   }
 
+  String getLocalAddress() {
+    return getClientAddress(localNodeId);
+  }
+
   public boolean isLocalMember(ChainConfiguration chain) {
     return chain.members().stream()
         .anyMatch(member -> member.identity().nodeId().equals(localNodeId));

@@ -310,13 +310,8 @@ final class GroupStore {
           LeaderEpochs.toChainEpoch(offsets.logId, value.leaderEpoch()));
     }
     return cluster
-        .getView()
-        .thenApply(
-            view ->
-                view.isCurrent()
-                    ? LeaderEpochs.toChainEpoch(
-                        offsets.logId, view.findLeaderEpoch(offsets.id.log()))
-                    : 0);
+        .fetchConfirmedView()
+        .thenApply(view -> LeaderEpochs.toChainEpoch(offsets.logId, view.findLeaderEpoch(offsets.id.log())));
   }
 
   /**

@@ -47,9 +47,6 @@ public final class OffsetApis {
   private static final int MAX_METADATA_LENGTH = 4096;
   private static final short FIRST_VERSION_WITH_GROUP_ERROR = 2;
 
-  /** Time for a chain table that a consumer has seen at another node to reach this one. */
-  private static final long TABLE_DELAY_MS = 1000;
-
   /** The arguments of {@link GroupStore#commitOffset} that a request's partitions share. */
   private record CommitContext(GroupStore store, boolean isMember, int firstGeneration) {}
 
@@ -165,8 +162,7 @@ public final class OffsetApis {
     if (exceedsLeaderEpoch(exchange.getView(), log, leaderEpoch)) {
       // Either this node's table is late, and a retry succeeds, or the epoch is of another history.
       return cluster
-          .startTimer(TABLE_DELAY_MS)
-          .thenCompose(_ -> cluster.getView())
+          .fetchConfirmedView()
           .thenAccept(
               view ->
                   (exceedsLeaderEpoch(view, log, leaderEpoch)
