@@ -7,7 +7,7 @@
 - **Further fix:** A checkpoint of a native subscription or an earlier release gets the epoch of its previous entry when it is fetched. Records that another node serves, as for a leader that is still copying, carry the request's epoch; if they are of a later one, the consumer must refresh its metadata first.
 - **No member has a Kafka listener (fixed):** The relaying node has no epoch history, so it finds the end of an epoch by a binary search over a member's entries (`EpochEndSearch`). A new request type would not have worked with members of 1.0.0, which never have a listener. `KafkaRelayIT.movesBackAConsumerAfterOffsetsAreUsedAgain` failed without the fix, and librdkafka moved back on real processes. Each validation costs one read for each bit of the log's length, and waits if one of those entries is unreadable.
 - **Overflow (fixed):** A cluster that was stopped for 12 to 25 days in total had no leader epochs. Wrapping cannot work: librdkafka's `rd_kafka_toppar_leader_update` ignores a lower epoch, even with a new topic id. Each of the last 2^26 leader epochs now stands for 2,048 chain epochs. Java's client and librdkafka accept a new leader with an equal epoch. Cold starts and adoptions already skip more, and above epoch 2^29 an accepted loss does too. The unnoticed loss of [K3](K3.md) skips none. `LeaderEpochsTest` and `EpochGapTest` failed without the fix. With real processes whose clocks were advanced by 30 days, a running librdkafka consumer moved back after a loss. A log that an earlier build left within those 2^26 values gets a lower epoch, so its running clients need a restart.
-- **Members that do not validate (now an error):** Their commit replaced the abandoned checkpoint, which hid the skip. It is now refused if the entry before that checkpoint was replaced and the member has not moved below it. A member that joined later is exempt, because kafkajs resets offsets as one. `KafkaIT.refusesTheCommitOfAMemberThatHasSkippedReusedOffsets` failed without the fix. On real processes, Java 2.2.2 and 2.7.2, kafka-python and kafkajs still skipped 10 records, but their checkpoints were `HISTORY_CHANGED` instead of `OK`, and kafkajs stopped. The others' automatic commits raised nothing in `poll`. A member that has read the log again and passed the checkpoint between two commits is refused too. A coordinator that has loaded no offset of a partition reads its checkpoint at the first such commit.
+- **Tried and undone:** The coordinator refused the commit of a member that does not validate, if the entry before its checkpoint was replaced and it had not moved below that. On real processes, the skips of Java 2.2.2 and 2.7.2, kafka-python and kafkajs then left a `HISTORY_CHANGED` checkpoint. A model tester showed that it also stopped correct groups (t35-1): a member that resets to the start and reads every record between two commits sends the same commit, and its fetches name no group. `KafkaIT.refusesTheCommitOfAMemberThatHasSkippedReusedOffsets` is expected to fail.
 - **Still open:** The cases in `docs/kafka.md`.
   - *A position or commit without an epoch.* A Fetch names only an offset and the current leader epoch. `seek(partition, 2)` sends nothing, so a consumer that called it before a loss sends the same bytes as one that called it afterwards. Java's `OffsetFetcherUtils` also drops the epoch of a reset ("This will ensure we skip validation"). Refusing every such Fetch of a reused offset would last as long as the log, and `OFFSET_OUT_OF_RANGE` makes a default consumer skip to the end.
   - *Clients that do not validate.* kafka-python 2.3.0 skips records after a loss and after a re-creation. Leader epochs in its Metadata cannot help: its consumer has no code that sends OffsetForLeaderEpoch.

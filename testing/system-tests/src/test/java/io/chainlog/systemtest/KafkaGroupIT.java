@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.EOFException;
-import org.apache.kafka.common.errors.RetriableException;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.checkpoint.CheckpointTopic;
 import io.chainlog.launcher.LocalCluster;
@@ -14,6 +12,7 @@ import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaSocket;
 import io.chainlog.testkit.ExpectedFailure;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -33,6 +32,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -303,8 +303,14 @@ final class KafkaGroupIT {
   void decidesNoCommitByTheEpochOfAnUnconfirmedTable(int leaderEpoch) throws Exception {
     LocalProcess holder = commitAtSeparateHolder();
     int coordinatorIndex = 1 - cluster.getNodes().indexOf(holder);
-    var partition = new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(1).setCommittedLeaderEpoch(leaderEpoch);
-    var topic = new OffsetCommitRequestData.OffsetCommitRequestTopic().setName(PARTITION.topic()).setPartitions(List.of(partition));
+    var partition =
+        new OffsetCommitRequestData.OffsetCommitRequestPartition()
+            .setCommittedOffset(1)
+            .setCommittedLeaderEpoch(leaderEpoch);
+    var topic =
+        new OffsetCommitRequestData.OffsetCommitRequestTopic()
+            .setName(PARTITION.topic())
+            .setPartitions(List.of(partition));
 
     try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().get(coordinatorIndex))) {
       var member = socket.joinGroup("billing", "", /* sessionTimeoutMs= */ 600_000);
@@ -322,7 +328,8 @@ final class KafkaGroupIT {
       assertThatThrownBy(
               () -> {
                 var response = socket.callApi(request, 6, new OffsetCommitResponseData());
-                Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode()).maybeThrow();
+                Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode())
+                    .maybeThrow();
               })
           .isInstanceOfAny(RetriableException.class, EOFException.class);
     }

@@ -177,9 +177,6 @@ final class ConsumerGroup {
     } else {
       member = getMember(memberId, identity.instanceId());
     }
-    if (!members.containsKey(memberId)) {
-      member.firstGeneration = generation + 1;
-    }
     if (members.put(memberId, member) == null
         && (state == State.EMPTY || clockMs.getAsLong() < joinDelayEndMs)) {
       joinDelayEndMs = clockMs.getAsLong() + joinDelayMs;
@@ -244,10 +241,6 @@ final class ConsumerGroup {
         });
     return response.thenApply(
         data -> data.setAssignment(AssignedTopics.removeLogs(data.assignment(), Set.copyOf(logs))));
-  }
-
-  int getFirstGeneration(String memberId) {
-    return getMember(memberId, null).firstGeneration;
   }
 
   List<LogName> listWithheldLogs() {

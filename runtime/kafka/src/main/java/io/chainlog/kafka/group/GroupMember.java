@@ -35,9 +35,6 @@ final class GroupMember {
   @Nullable CompletableFuture<JoinGroupResponseData> pendingJoin;
   @Nullable CompletableFuture<SyncGroupResponseData> pendingSync;
 
-  /** The first generation that it has joined, or 0 if it was loaded with the group. */
-  int firstGeneration;
-
   /** The metadata of each supported protocol, in order of preference. */
   private Map<String, ByteBuffer> protocols = Map.of();
 

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -39,9 +38,6 @@ import org.jspecify.annotations.Nullable;
 final class GroupStore {
   /** Longer than a failover. An unreadable log delays the offsets of the others by this much. */
   private static final long VERIFICATION_TIMEOUT_MS = 2000;
-
-  /** The {@code firstGeneration} of a commit whose position needs no check of its history. */
-  static final int NO_GENERATION = Integer.MAX_VALUE;
 
   /** The lowest offset that a commit may have. */
   static final long EARLIEST_OFFSET = -2;
@@ -67,9 +63,6 @@ final class GroupStore {
 
     /** A load waits for it, so a new owner sees its predecessor's commit. */
     @Nullable Commit lastCommit;
-
-    /** The group's generation at the last successful load or commit, or 0 before the first. */
-    volatile int verifiedGeneration;
 
     LogOffsets(ChainlogClient client, CheckpointId id, int logId) {
       this.id = id;
@@ -169,14 +162,9 @@ final class GroupStore {
     }
   }
 
-  /**
-   * Members repeat unchanged offsets every few seconds, and those commits are skipped.
-   *
-   * @param firstGeneration that of a member that does not validate its positions, or {@link
-   *     #NO_GENERATION}
-   */
+  /** Members repeat unchanged offsets every few seconds, and those commits are skipped. */
   CompletableFuture<Void> commitOffset(
-      LogName log, int logId, CommittedOffset value, boolean isMember, int firstGeneration) {
+      LogName log, int logId, CommittedOffset value, boolean isMember) {
     LogOffsets offsets = getLogOffsets(log, logId);
     Commit last = offsets.lastCommit;
     if (isMember
@@ -188,22 +176,13 @@ final class GroupStore {
     writeDeferredSnapshot();
     CompletableFuture<Boolean> takeover =
         lastWrite == null ? writeSnapshot(lastSnapshot) : lastWrite;
-    int generation = lastSnapshot.generation();
     CompletableFuture<Void> completion =
         runAfterCommit(
             offsets,
             () ->
                 takeover
                     .thenCompose(_ -> resolveOffset(log, value))
-                    .thenCompose(
-                        resolved ->
-                            verifyAndSave(
-                                offsets,
-                                resolved,
-                                isMember,
-                                /* needsHistoryCheck= */ value.offset() >= 0
-                                    && firstGeneration <= offsets.verifiedGeneration))
-                    .thenRun(() -> offsets.verifiedGeneration = generation));
+                    .thenCompose(resolved -> verifyAndSave(offsets, resolved, isMember)));
     offsets.lastCommit = new Commit(value, completion);
     return completion;
   }
@@ -211,7 +190,6 @@ final class GroupStore {
   CompletableFuture<Optional<CheckpointRecord>> loadOffset(LogName log, int logId) {
     LogOffsets offsets = getLogOffsets(log, logId);
     Commit last = offsets.lastCommit;
-    int generation = lastSnapshot.generation();
     return runAfterCommit(
         offsets,
         () -> {
@@ -219,14 +197,7 @@ final class GroupStore {
           if (Objects.equals(offsets.lastCommit, last)) {
             offsets.lastCommit = null;
           }
-          return offsets
-              .checkpoints
-              .loadRecord(offsets.id)
-              .thenApply(
-                  record -> {
-                    offsets.verifiedGeneration = generation;
-                    return record;
-                  });
+          return offsets.checkpoints.loadRecord(offsets.id);
         });
   }
 
@@ -273,17 +244,8 @@ final class GroupStore {
    * block every rebalance. It is stored with an epoch instead, by which a load verifies it.
    */
   private CompletableFuture<Void> verifyAndSave(
-      LogOffsets offsets, CommittedOffset value, boolean isMember, boolean needsHistoryCheck) {
-    Supplier<CompletableFuture<Void>> historyCheck =
-        () -> needsHistoryCheck ? checkHistory(offsets, value) : CompletableFuture.allOf();
-    // After a load or commit, the save itself notices an abandoned checkpoint.
-    CompletableFuture<Void> check =
-        checkEpoch(offsets, value)
-            .thenCompose(
-                _ ->
-                    offsets.verifiedGeneration == 0
-                        ? historyCheck.get()
-                        : CompletableFuture.allOf());
+      LogOffsets offsets, CommittedOffset value, boolean isMember) {
+    CompletableFuture<Void> check = checkEpoch(offsets, value);
     CompletableFuture<Boolean> timeout = cluster.startTimer(getVerificationTimeoutMs());
     var _ = check.whenComplete((_, _) -> timeout.complete(false));
     return timeout
@@ -295,8 +257,8 @@ final class GroupStore {
         .thenCompose(
             maxEpoch ->
                 maxEpoch > 0 && !check.isDone()
-                    ? saveOffset(offsets, value, maxEpoch, CompletableFuture::allOf)
-                    : check.thenCompose(_ -> saveOffset(offsets, value, 0, historyCheck)));
+                    ? saveOffset(offsets, value, maxEpoch)
+                    : check.thenCompose(_ -> saveOffset(offsets, value, 0)));
   }
 
   /**
@@ -311,7 +273,9 @@ final class GroupStore {
     }
     return cluster
         .fetchConfirmedView()
-        .thenApply(view -> LeaderEpochs.toChainEpoch(offsets.logId, view.findLeaderEpoch(offsets.id.log())));
+        .thenApply(
+            view ->
+                LeaderEpochs.toChainEpoch(offsets.logId, view.findLeaderEpoch(offsets.id.log())));
   }
 
   /**
@@ -335,42 +299,6 @@ final class GroupStore {
   }
 
   /**
-   * Refuses a commit that continues from a checkpoint whose previous entry was replaced, because
-   * its consumer has skipped the new entries before it. It may continue after an entry that is only
-   * lost.
-   */
-  private CompletableFuture<Void> checkHistory(LogOffsets offsets, CommittedOffset value) {
-    LogName log = offsets.id.log();
-    return offsets
-        .checkpoints
-        .lookUpRecords(Set.of(offsets.id.formatClientId(offsets.logId)))
-        .thenCompose(
-            records -> {
-              CheckpointRecord stored =
-                  records.getOrDefault(offsets.id, Optional.empty()).orElse(null);
-              if (stored == null
-                  || stored.position().offset() == 0
-                  || value.offset() < stored.position().offset()) {
-                return CompletableFuture.allOf();
-              }
-              return client
-                  .findEntry(log, stored.position().offset() - 1)
-                  .thenCompose(
-                      entry ->
-                          entry.isPresent()
-                              ? offsets.checkpoints.checkRecord(log, stored)
-                              : CompletableFuture.allOf());
-            })
-        .exceptionallyCompose(
-            failure ->
-                CompletableFuture.failedFuture(
-                    ChainlogException.findErrorCode(failure) == ErrorCode.HISTORY_CHANGED
-                        ? Errors.OFFSET_OUT_OF_RANGE.exception(
-                            "the consumer has skipped reused offsets: " + failure.getMessage())
-                        : failure));
-  }
-
-  /**
    * In Kafka the last commit wins, but only a coordinator that proves its role may undo another. A
    * consumer that has moved back after a data loss also replaces the abandoned position, and any
    * commit replaces a lost one.
@@ -378,15 +306,11 @@ final class GroupStore {
    * @param maxEpoch 0 if the log is readable
    */
   private CompletableFuture<Void> saveOffset(
-      LogOffsets offsets,
-      CommittedOffset value,
-      long maxEpoch,
-      Supplier<CompletableFuture<Void>> historyCheck) {
+      LogOffsets offsets, CommittedOffset value, long maxEpoch) {
     ReadPosition position = ReadPosition.ofOffset(value.offset());
     Supplier<CompletableFuture<?>> guard =
         () ->
             (maxEpoch > 0 ? CompletableFuture.allOf() : checkEpoch(offsets, value))
-                .thenCompose(_ -> historyCheck.get())
                 .thenComposeAsync(_ -> writeSnapshot(lastSnapshot), loop);
     return offsets
         .checkpoints

@@ -47,9 +47,6 @@ public final class OffsetApis {
   private static final int MAX_METADATA_LENGTH = 4096;
   private static final short FIRST_VERSION_WITH_GROUP_ERROR = 2;
 
-  /** The arguments of {@link GroupStore#commitOffset} that a request's partitions share. */
-  private record CommitContext(GroupStore store, boolean isMember, int firstGeneration) {}
-
   private final ClusterAccess cluster;
   private final GroupCoordinator coordinator;
 
@@ -74,8 +71,7 @@ public final class OffsetApis {
         exchange.getSoftware().mayBeLibrdkafka()
             ? coordinator.holdCommit(exchange, request.groupId(), memberCheck)
             : CompletableFuture.allOf();
-    boolean isMember = generation >= 0;
-    CompletableFuture<CommitContext> context =
+    CompletableFuture<GroupStore> store =
         hold.thenCompose(
             _ ->
                 coordinator.callGroup(
@@ -86,14 +82,10 @@ public final class OffsetApis {
                       if (!exchange.getView().isCurrent()) {
                         throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
                       }
-                      int firstGeneration =
-                          isMember && !exchange.getSoftware().mayValidatePositions()
-                              ? group.membership().getFirstGeneration(request.memberId())
-                              : GroupStore.NO_GENERATION;
-                      return CompletableFuture.completedFuture(
-                          new CommitContext(group.store(), isMember, firstGeneration));
+                      return CompletableFuture.completedFuture(group.store());
                     }));
-    return Results.mapAll(request.topics(), topic -> commitTopic(exchange, context, topic))
+    return Results.mapAll(
+            request.topics(), topic -> commitTopic(exchange, store, topic, generation >= 0))
         .thenApply(new OffsetCommitResponseData()::setTopics);
   }
 
@@ -119,14 +111,16 @@ public final class OffsetApis {
 
   private CompletableFuture<OffsetCommitResponseTopic> commitTopic(
       KafkaExchange exchange,
-      CompletableFuture<CommitContext> context,
-      OffsetCommitRequestTopic topic) {
+      CompletableFuture<GroupStore> store,
+      OffsetCommitRequestTopic topic,
+      boolean isMember) {
     return Results.mapAll(
             topic.partitions(),
             partition ->
-                context
+                store
                     .thenCompose(
-                        loaded -> commitPartition(exchange, loaded, topic.name(), partition))
+                        loaded ->
+                            commitPartition(exchange, loaded, topic.name(), partition, isMember))
                     .handle(
                         (_, failure) ->
                             failure == null
@@ -142,9 +136,10 @@ public final class OffsetApis {
 
   private CompletableFuture<Void> commitPartition(
       KafkaExchange exchange,
-      CommitContext context,
+      GroupStore store,
       String topic,
-      OffsetCommitRequestPartition partition) {
+      OffsetCommitRequestPartition partition,
+      boolean isMember) {
     var log = new LogName(topic, partition.partitionIndex());
     String metadata = Objects.requireNonNullElse(partition.committedMetadata(), "");
     findPartitionError(exchange, log).maybeThrow();
@@ -170,16 +165,11 @@ public final class OffsetApis {
                           : Errors.COORDINATOR_LOAD_IN_PROGRESS)
                       .maybeThrow());
     }
-    return context
-        .store()
-        .commitOffset(
-            log,
-            logId,
-            new GroupStore.CommittedOffset(partition.committedOffset(), leaderEpoch, metadata),
-            context.isMember(),
-            leaderEpoch == LeaderEpochs.NO_EPOCH
-                ? context.firstGeneration()
-                : GroupStore.NO_GENERATION);
+    return store.commitOffset(
+        log,
+        logId,
+        new GroupStore.CommittedOffset(partition.committedOffset(), leaderEpoch, metadata),
+        isMember);
   }
 
   private static boolean exceedsLeaderEpoch(ClusterView view, LogName log, int clientEpoch) {

@@ -38,11 +38,6 @@ public record ClientSoftware(String name, String version, int requestVersion) {
     return !name.isEmpty() && !isJava() && !name.equals("kafka-python");
   }
 
-  /** Returns false only if a running consumer cannot notice that offsets were used again. */
-  public boolean mayValidatePositions() {
-    return validatesCommittedOffsets() || mayBeLibrdkafka();
-  }
-
   public boolean isJava() {
     return name.equals("apache-kafka-java");
   }
