@@ -1,5 +1,6 @@
 package io.chainlog.kafka.admin;
 
+import io.netty.util.AttributeKey;
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.Broker;
@@ -32,6 +33,8 @@ public final class MetadataApi {
   /** The highest version that kafkajs has. */
   private static final int KAFKA_JS_VERSION = 6;
 
+  private static final AttributeKey<Boolean> HAS_REQUESTED_METADATA = AttributeKey.valueOf("hasRequestedMetadata");
+
   private final ClusterAccess cluster;
   private final SingleLeaderSelector leaderSelector;
 
@@ -47,13 +50,16 @@ public final class MetadataApi {
   public CompletableFuture<MetadataResponseData> describeCluster(
       KafkaExchange exchange, MetadataRequestData request) {
     ClusterView view = exchange.getView();
+    // kafkajs sends ApiVersions only on its first connection.
+    boolean isBootstrap = exchange.getChannel().attr(HAS_REQUESTED_METADATA).getAndSet(true) == null
+        && exchange.getSoftware().requestVersion() >= 0;
     return (view.isCurrent()
             ? CompletableFuture.completedFuture(true)
             : ChainConfirmation.confirmChains(cluster, view))
         .thenCompose(
             isConfirmed -> {
               if (!isConfirmed) {
-                return CompletableFuture.completedFuture(redirectClient(exchange, request));
+                return CompletableFuture.completedFuture(redirectClient(exchange, request, isBootstrap));
               }
               return mayBeKafkaJs(exchange)
                   ? leaderSelector
@@ -75,9 +81,10 @@ public final class MetadataApi {
    * kafkajs asks no other broker while this one accepts connections, so it gets a response that
    * omits this one. Other clients are disconnected. So is its admin client, which never allows
    * topic creation and would show the outdated table.
+   * Only its first request may list all topics, because a later one resolves a subscription's pattern.
    */
   private static MetadataResponseData redirectClient(
-      KafkaExchange exchange, MetadataRequestData request) {
+      KafkaExchange exchange, MetadataRequestData request, boolean isBootstrap) {
     ClusterView view = exchange.getView();
     List<Broker> otherBrokers =
         view.getBrokers().stream()
@@ -86,6 +93,7 @@ public final class MetadataApi {
     if (!mayBeKafkaJs(exchange)
         || !request.allowAutoTopicCreation()
         || otherBrokers.isEmpty()
+        || (request.topics() == null && !isBootstrap)
         || (request.topics() != null
             && request.topics().stream().anyMatch(topic -> view.findTopic(topic.name()) == null))) {
       throw Errors.BROKER_NOT_AVAILABLE.exception();
