@@ -645,10 +645,12 @@ final class KafkaProtocolIT {
     KafkaSocket firstSocket = openSocket(0);
     firstSocket.callApi(new ApiVersionsRequestData(), 2, new ApiVersionsResponseData());
     assertThat(firstSocket.callApi(listing, 6, new MetadataResponseData()).brokers())
-        .as("brokers for a producer that connects").hasSize(1);
+        .as("brokers for a producer that connects")
+        .hasSize(1);
     for (KafkaSocket subscriber : List.of(firstSocket, openSocket(0))) {
       assertThatThrownBy(() -> subscriber.callApi(listing, 6, new MetadataResponseData()))
-          .as("request that resolves a pattern").isInstanceOf(EOFException.class);
+          .as("request that resolves a pattern")
+          .isInstanceOf(EOFException.class);
     }
     request.setAllowAutoTopicCreation(false);
     assertThatThrownBy(() -> socket.callApi(request, 6, new MetadataResponseData()))

@@ -1,6 +1,5 @@
 package io.chainlog.kafka.admin;
 
-import io.netty.util.AttributeKey;
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.Broker;
@@ -11,6 +10,7 @@ import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
+import io.netty.util.AttributeKey;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +33,8 @@ public final class MetadataApi {
   /** The highest version that kafkajs has. */
   private static final int KAFKA_JS_VERSION = 6;
 
-  private static final AttributeKey<Boolean> HAS_REQUESTED_METADATA = AttributeKey.valueOf("hasRequestedMetadata");
+  private static final AttributeKey<Boolean> HAS_REQUESTED_METADATA =
+      AttributeKey.valueOf("hasRequestedMetadata");
 
   private final ClusterAccess cluster;
   private final SingleLeaderSelector leaderSelector;
@@ -51,15 +52,17 @@ public final class MetadataApi {
       KafkaExchange exchange, MetadataRequestData request) {
     ClusterView view = exchange.getView();
     // kafkajs sends ApiVersions only on its first connection.
-    boolean isBootstrap = exchange.getChannel().attr(HAS_REQUESTED_METADATA).getAndSet(true) == null
-        && exchange.getSoftware().requestVersion() >= 0;
+    boolean isBootstrap =
+        exchange.getChannel().attr(HAS_REQUESTED_METADATA).getAndSet(true) == null
+            && exchange.getSoftware().requestVersion() >= 0;
     return (view.isCurrent()
             ? CompletableFuture.completedFuture(true)
             : ChainConfirmation.confirmChains(cluster, view))
         .thenCompose(
             isConfirmed -> {
               if (!isConfirmed) {
-                return CompletableFuture.completedFuture(redirectClient(exchange, request, isBootstrap));
+                return CompletableFuture.completedFuture(
+                    redirectClient(exchange, request, isBootstrap));
               }
               return mayBeKafkaJs(exchange)
                   ? leaderSelector
@@ -80,8 +83,8 @@ public final class MetadataApi {
   /**
    * kafkajs asks no other broker while this one accepts connections, so it gets a response that
    * omits this one. Other clients are disconnected. So is its admin client, which never allows
-   * topic creation and would show the outdated table.
-   * Only its first request may list all topics, because a later one resolves a subscription's pattern.
+   * topic creation and would show the outdated table. Only its first request may list all topics,
+   * because a later one resolves a subscription's pattern.
    */
   private static MetadataResponseData redirectClient(
       KafkaExchange exchange, MetadataRequestData request, boolean isBootstrap) {
