@@ -834,8 +834,7 @@ final class KafkaIT {
         .until(() -> findLog(PARTITION.topic(), 0).commitOffset() == 2);
     LocalProcess node = findHead(PARTITION.topic(), 0);
     node.killProcess();
-    node.deleteData();
-    Clusters.copyDirectory(directory.resolve("backup"), node.getDataDirectory());
+    Clusters.rollBackDisk(node, directory.resolve("backup"));
     node.startProcess();
     Cli cli = Cli.createCli(cluster);
     Clusters.createWait("the acceptance of the loss")

@@ -68,8 +68,7 @@ final class KafkaRelayIT {
       Clusters.createWait("the record of the commit offset")
           .until(() -> Clusters.fetchFirstLog(cluster).commitOffset() == 2);
       member.killProcess();
-      member.deleteData();
-      Clusters.copyDirectory(directory.resolve("backup"), member.getDataDirectory());
+      Clusters.rollBackDisk(member, directory.resolve("backup"));
       member.startProcess();
       acceptDataLoss("--resume-offset 1");
       appendValues("first", "second");

@@ -14,6 +14,7 @@ import io.chainlog.client.StartPosition;
 import io.chainlog.client.SubscriptionListener;
 import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.Request;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,19 @@ class SlowDownloadTest {
     assertThat(entryCount).isEqualTo(2);
   }
 
+  @Test
+  @ExpectedFailure(bug = "t32-2", message = "timed out after 10000 ms")
+  void startsSubscriptionsWhosePositionChecksShareSlowLink() {
+    crashOtherMembers(TAIL);
+    network.entriesDownloadNanos = SECONDS.toNanos(15);
+
+    startSubscription(StartPosition.beforeEnd(0));
+    startSubscription(StartPosition.beforeEnd(0));
+    network.scheduler.advanceMillis(120_000);
+
+    assertThat(firstEntry).isNotCompletedExceptionally();
+  }
+
   private void crashOtherMembers(String address) {
     network.cluster.getMembers().stream()
         .filter(member -> !member.equals(address))
@@ -118,9 +132,13 @@ class SlowDownloadTest {
   }
 
   private void startSubscription() {
+    startSubscription(StartPosition.atOffset(0));
+  }
+
+  private void startSubscription(StartPosition start) {
     client.subscribe(
         LOG,
-        StartPosition.atOffset(0),
+        start,
         new SubscriptionListener() {
           @Override
           public void handleEntry(LogEntry entry) {

@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -96,6 +97,15 @@ public final class Clusters {
         }
       }
     }
+  }
+
+  /** Restores {@code backup} as a disk snapshot does, which keeps the inode of the lock file. */
+  public static void rollBackDisk(LocalProcess process, Path backup) throws IOException {
+    Path lockFile = process.getDataDirectory().resolve("lock");
+    Path savedLockFile = Files.move(lockFile, backup.resolveSibling("saved-lock"));
+    process.deleteData();
+    copyDirectory(backup, process.getDataDirectory());
+    Files.move(savedLockFile, lockFile, StandardCopyOption.REPLACE_EXISTING);
   }
 
   public static void copyDirectory(Path source, Path target) throws IOException {
