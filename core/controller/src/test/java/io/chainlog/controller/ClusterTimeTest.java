@@ -310,6 +310,12 @@ class ClusterTimeTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "t36-2", message = "to be between")
+  void followsRecordedTimeAfterRebootIfOtherHostIsSlightlySlow() {
+    followsRecordedTimeAfterFailoverIfNoHostIsSteady(-4000, 15_000);
+  }
+
+  @Test
   void takesNoTimeFromReplayOfOldCommands() {
     var cluster = new ModelCluster(2);
     cluster.sendAdmin(new AdminRequest.CreateTopic(ModelCluster.TOPIC, 1, 2, 2, 0, 0));
