@@ -51,6 +51,18 @@ class FullDiskRepairTest {
   }
 
   @Test
+  void advisesFreeingSpaceOnFullHolderOfShortChain() {
+    var cluster = ModelCluster.startCluster(3, 1, 1L << 30);
+    ModelNode tail = cluster.getMember(2);
+
+    tail.diskFull = true;
+    cluster.runFor(10_000);
+
+    assertThat(cluster.getStatus().logs().getFirst().resolution())
+        .isEqualTo("free disk space on " + tail.id + ", or start or add a node");
+  }
+
+  @Test
   void readmitsFullHolderThatAloneHasWholeLog() {
     var cluster = ModelCluster.startCluster(3, 1, 1L << 30);
     ModelNode head = cluster.getMember(0);

@@ -43,7 +43,7 @@ record Diagnosis(State state, String reason, String resolution) {
     if (health.countMissingMembers() == 0
         || !view.getChain().learners().isEmpty()
         || !(diagnosis.resolution.isEmpty() || diagnosis.resolution.equals(ADD_NODE))) {
-      return diagnosis;
+      return diagnosis.addSpaceAdvice(view);
     }
     SpaceLedger space = placement.getSpace();
     List<String> retainedIds = selectIds(health.getRetainedMembers(), _ -> true);
@@ -59,7 +59,7 @@ record Diagnosis(State state, String reason, String resolution) {
             .min(Comparator.comparingLong(candidate -> space.computeMissingBytes(view, candidate)))
             .orElse(null);
     if (best == null || space.computeMissingBytes(view, best) == 0) {
-      return diagnosis;
+      return diagnosis.addSpaceAdvice(view);
     }
     String shortage =
         "the log fits on no other node: %s lacks %d bytes"
@@ -72,6 +72,25 @@ record Diagnosis(State state, String reason, String resolution) {
                 Poll.RESERVED_DISK_BYTES
                     + best.getStoredBytes()
                     + SpaceLedger.estimateRequiredBytes(view, best)));
+  }
+
+  /** Names the holders on which free space is an alternative to another node. */
+  private Diagnosis addSpaceAdvice(ChainView view) {
+    List<String> nodeIds =
+        selectIds(
+            view.replicas().values(),
+            holder ->
+                holder.node().isLive()
+                    && !holder.node().node().draining()
+                    && !holder.isDiverged()
+                    && (holder.node().isDiskFull()
+                        || (view.getChain().repairs().outOfSpace() && view.lacksSpace(holder))));
+    return nodeIds.isEmpty() || !resolution.startsWith(ADD_NODE)
+        ? this
+        : new Diagnosis(
+            state,
+            reason,
+            "free disk space on %s, or %s".formatted(String.join(", ", nodeIds), resolution));
   }
 
   static Diagnosis diagnoseChain(ChainHealth health) {

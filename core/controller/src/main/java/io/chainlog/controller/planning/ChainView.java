@@ -3,12 +3,15 @@ package io.chainlog.controller.planning;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.controller.state.CopyTarget;
 import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -154,7 +157,8 @@ public record ChainView(
   }
 
   /**
-   * Returns the size of the largest member, or of the largest holder while no member is complete.
+   * Returns the size of the largest member. While no member is complete, it is that of the largest
+   * holder, or of all holders' distinct entries if that is more.
    */
   public long getLogBytes() {
     long memberBytes = 0;
@@ -168,7 +172,40 @@ public record ChainView(
         holderBytes = Math.max(holderBytes, holder.getStoredBytes());
       }
     }
-    return hasCompleteMember ? memberBytes : Math.max(memberBytes, holderBytes);
+    return hasCompleteMember ? memberBytes : Math.max(Math.max(memberBytes, holderBytes), estimateUnionBytes());
+  }
+
+  /**
+   * Counts each retained offset once, at the mean entry size of one of its holders, or returns 0 if
+   * one replica holds them all. Members count first, so that the error shrinks as they copy.
+   */
+  private long estimateUnionBytes() {
+    List<ReplicaReport> reports =
+        replicas.values().stream()
+            .filter(holder -> !holder.isDiverged())
+            .sorted(
+                Comparator.comparing(this::isMember)
+                    .thenComparingLong(ReplicaView::getStoredBytes)
+                    .reversed())
+            .map(ReplicaView::report)
+            .filter(Objects::nonNull)
+            .toList();
+    List<OffsetRange> retainedRanges =
+        OffsetRanges.createRanges(getChain().trimOffset(), getCommitOffset());
+    List<OffsetRange> uncountedRanges = retainedRanges;
+    double byteCount = 0;
+    for (ReplicaReport report : reports) {
+      List<OffsetRange> heldRanges = report.listHeldRanges(report.endPosition().offset());
+      if (OffsetRanges.subtractRanges(retainedRanges, heldRanges).isEmpty()) {
+        return 0;
+      }
+      long addedEntryCount =
+          OffsetRanges.countEntries(OffsetRanges.intersectRanges(uncountedRanges, heldRanges));
+      long heldEntryCount = Math.max(1, OffsetRanges.countEntries(heldRanges));
+      byteCount += (double) addedEntryCount / (double) heldEntryCount * (double) report.storedBytes();
+      uncountedRanges = OffsetRanges.subtractRanges(uncountedRanges, heldRanges);
+    }
+    return (long) byteCount;
   }
 
   public boolean lacksSpace(ReplicaView replica) {

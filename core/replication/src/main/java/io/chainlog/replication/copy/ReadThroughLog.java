@@ -17,7 +17,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads of {@link LogStore} for clients. A head that has no space to copy a missing range, and
+ * The reads of {@link LogStore} for clients. A head that has a missing range, and
  * no serving member to which it could send readers, fetches the batches from a holder for each
  * read. It verifies them like those of a copy.
  */
@@ -114,10 +114,8 @@ public final class ReadThroughLog {
     read.callback.accept(batches);
   }
 
-  private boolean isEnabled(ChainConfiguration chain) {
-    String nodeId = services.messenger().getIdentity().nodeId();
-    return (chain.repairs().getCopyStartOffset(nodeId) > 0 || services.store().isDiskFull())
-        && chain.members().stream()
+  private static boolean isEnabled(ChainConfiguration chain) {
+    return chain.members().stream()
             .skip(1)
             .noneMatch(member -> member.state() == ChainMember.State.SERVING);
   }

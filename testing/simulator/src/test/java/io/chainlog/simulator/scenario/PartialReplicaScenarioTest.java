@@ -1,7 +1,9 @@
 package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -121,6 +123,31 @@ class PartialReplicaScenarioTest extends Scenario {
     runFor(10_000);
 
     assertThat(getChain().trimOffset()).isZero();
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void answersReadsWhileMembersCopyIntoFreedSpace() {
+    operator.sendRequest(new AdminRequest.SetCopyLimit(100));
+    runFor(1000);
+    getMembers().forEach(SimulatedNode::restoreDisk);
+    runFor(5000);
+    SimulatedNode head = getMembers().getFirst();
+    assertThat(getChain().repairs().getCopyStartOffset(head.getName())).isZero();
+    OffsetRange missing = getReplica(head).getMissingRanges().getFirst();
+    long offset = (missing.fromOffset() + missing.toOffset()) / 2;
+
+    assertThat(waitForResponse(sendToHead(id -> new Request.Read(id, LOG_ID, offset, 1, 1))))
+        .isInstanceOf(Response.Entries.class);
+    operator.sendRequest(new AdminRequest.SetCopyLimit(0));
+    assertRecovery();
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void estimatesLogSizeAsSumOfDisjointParts() {
+    long expectedBytes =
+        getReplica(nodeA).getStoredBytes() + getReplica(getMembers().getFirst()).getStoredBytes();
+
+    assertThat(operator.getLogs().getFirst().storedBytes()).isCloseTo(expectedBytes, within(500L));
   }
 
   private void setRetention(long byteCount, long ageMs) {
