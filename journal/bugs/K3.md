@@ -20,7 +20,7 @@
   which the entry was never sent. The log must resume at that offset in the second run, because offsets have no gaps.
 - **What limits it:** The log waits if the disk ends below the commit offset that the controllers record each second. With two or more
   members, one restarted disk is trusted only after `node declare-lost`, whose preview names this loss. A sole member's file-by-file image is
-  refused in a running cluster; see [t1-1](t1-1.md).
+  refused in a running cluster, unless it overwrites the original files; see [t1-1](t1-1.md) and [t34-3](t34-3.md).
 - **Alternatives:** A synced record outside the chain before each acknowledgement is one more member, and the proof then applies to its disk.
   Offsets that the controllers reserve in advance bound the loss, but do not show it: every power loss would end in a gap.
   Clients' acknowledgements are no evidence, because those clients may have ended.

@@ -19,7 +19,7 @@
   before it, and passed after it.
 - **Its cost:** A sole member whose files are moved to another file system after a crash, or that moves alone while the cluster is stopped, needs
   `node declare-lost`. If it is the only node and keeps its address, that command is refused, and the controllers must restart instead.
-- **Open:** A block-level copy at the original's address, and any copy in a start of the whole cluster in which every node has a new address or directory.
+- **Open:** A block-level copy or a restore over the original files ([t34-3](t34-3.md)) at the original's address, and any copy in a start of the whole cluster in which every node has a new address or directory.
   `DataDirectoryTest.refusesCopyOfSoleMemberThatAdvertisesSameAddress` is expected to fail. Only the leader that ended the halt knows that a node has not moved, so
   a later leader admits the copy until the original has polled. In all cases the log waits if the copy ends below the recorded commit offset.
 - **Proof:** While the original is cut off, the first case sends the controllers the same messages as a restart after a power loss. The second sends those of

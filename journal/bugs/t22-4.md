@@ -29,5 +29,9 @@
 - **Open:** If `accept-data-loss` makes the rebuilt replica head, a holder with the exact history may be `DIVERGED`. It cannot
   adopt the inexact one, which does not contain its older batches, and nothing marks that history as inexact later. A rebuilt replica also stays
   `DIVERGED` if no surviving record proves the epoch of its last commit, or if a gap spans a lost marker. Both refusals delete nothing.
-  No fix was attempted in code: it would relax the comparison for every replica, and if the holder's last epoch has no surviving record, no node can verify it.
   `RebuildScenarioTest.admitsIntactHolderBehindRebuiltHead` is expected to fail.
+- **Failed attempt:** Every follower with a trimmed log imported its source's history, as a rebuilt one does, and the store allowed that
+  replacement. The test failed on 5 of 5 seeds at the checker's P1 invariant, because the chain still has a wrong epoch for trimmed offsets.
+  With those offsets exempt from the check, the intact holder was still `DIVERGED` on 5 of 5. The attempt was undone.
+- **Not tried:** An alignment that ignores the starts of terms. It would relax the comparison for every replica, and if the holder's last
+  epoch has no surviving record, no node can verify it.

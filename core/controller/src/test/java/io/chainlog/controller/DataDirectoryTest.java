@@ -126,6 +126,24 @@ class DataDirectoryTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "t34-4", message = "may be a copy")
+  void admitsMovedSoleMemberThatShutDownUnderEarlierLeader() {
+    var cluster = startChain(2, 1);
+    ModelNode member = cluster.getMember(0);
+    cluster.nodes.forEach(node -> node.stopping = true);
+    cluster.runFor(500);
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.runFor(500);
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    member.directoryFingerprint++;
+
+    cluster.nodes.forEach(ModelNode::startProcess);
+    cluster.runFor(10_000);
+
+    assertThat(member.rejection).isNullOrEmpty();
+  }
+
+  @Test
   void admitsSoleMemberOfRestoredCluster() {
     var cluster = startChain(2, 1);
     cluster.nodes.forEach(ModelNode::killProcess);
