@@ -172,7 +172,9 @@ public record ChainView(
         holderBytes = Math.max(holderBytes, holder.getStoredBytes());
       }
     }
-    return hasCompleteMember ? memberBytes : Math.max(Math.max(memberBytes, holderBytes), estimateUnionBytes());
+    return hasCompleteMember
+        ? memberBytes
+        : Math.max(Math.max(memberBytes, holderBytes), estimateUnionBytes());
   }
 
   /**
@@ -202,7 +204,8 @@ public record ChainView(
       long addedEntryCount =
           OffsetRanges.countEntries(OffsetRanges.intersectRanges(uncountedRanges, heldRanges));
       long heldEntryCount = Math.max(1, OffsetRanges.countEntries(heldRanges));
-      byteCount += (double) addedEntryCount / (double) heldEntryCount * (double) report.storedBytes();
+      byteCount +=
+          (double) addedEntryCount / (double) heldEntryCount * (double) report.storedBytes();
       uncountedRanges = OffsetRanges.subtractRanges(uncountedRanges, heldRanges);
     }
     return (long) byteCount;

@@ -17,9 +17,9 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads of {@link LogStore} for clients. A head that has a missing range, and
- * no serving member to which it could send readers, fetches the batches from a holder for each
- * read. It verifies them like those of a copy.
+ * The reads of {@link LogStore} for clients. A head that has a missing range, and no serving member
+ * to which it could send readers, fetches the batches from a holder for each read. It verifies them
+ * like those of a copy.
  */
 public final class ReadThroughLog {
   private static final int MAX_RUNNING_FETCH_COUNT = 2;
@@ -116,8 +116,8 @@ public final class ReadThroughLog {
 
   private static boolean isEnabled(ChainConfiguration chain) {
     return chain.members().stream()
-            .skip(1)
-            .noneMatch(member -> member.state() == ChainMember.State.SERVING);
+        .skip(1)
+        .noneMatch(member -> member.state() == ChainMember.State.SERVING);
   }
 
   /** Returns false if the read is left to the store. */
