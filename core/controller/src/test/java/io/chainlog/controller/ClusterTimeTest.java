@@ -310,9 +310,28 @@ class ClusterTimeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "t36-2", message = "to be between")
   void followsRecordedTimeAfterRebootIfOtherHostIsSlightlySlow() {
     followsRecordedTimeAfterFailoverIfNoHostIsSteady(-4000, 15_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "t36-2", message = "time of the only running host")
+  void ignoresSlightlyFastClockOfOnlyRunningHost() {
+    var cluster = new ModelCluster(2);
+    long trueTimeMs = cluster.scheduler.getWallClockMillis();
+    NodeDescriptor absentNode = cluster.nodes.getLast().createPoll().node();
+    var tracker = new RecordedTimeTracker();
+    tracker.recordTime(trueTimeMs - 3000, -3000);
+    tracker.recordTime(trueTimeMs, 0);
+    var clock = new ClockEstimator(() -> trueTimeMs + 4000, () -> trueTimeMs, () -> Stream.of(absentNode));
+    clock.setTimeTracker(tracker);
+    cluster.nodes.getFirst().clockSkewMs = 4000;
+
+    clock.recordPoll(cluster.nodes.getFirst().createPoll(), 0);
+
+    assertThat(clock.getEstimate().getTime(0).timeMs())
+        .as("time of the only running host")
+        .isLessThanOrEqualTo(trueTimeMs + ClusterTime.MAX_SKEW_MS);
   }
 
   @Test

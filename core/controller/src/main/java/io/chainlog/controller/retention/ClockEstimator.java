@@ -258,17 +258,19 @@ public final class ClockEstimator {
 
   /** Returns the one of the sorted {@code votes} that continues the cluster time, or null. */
   private @Nullable Long findContinuedVote(List<Long> votes, long nowMs) {
-    if (referenceOffsetMs != null) {
-      List<Long> steadyVotes = filterVotes(votes, referenceOffsetMs, ClusterTime.MAX_SKEW_MS);
-      if (!steadyVotes.isEmpty()) {
-        long referenceMs = referenceOffsetMs;
-        return Collections.min(
-            steadyVotes, Comparator.comparingLong(vote -> Math.abs(vote - referenceMs)));
-      }
+    Long referenceVote = findNearVote(votes, referenceOffsetMs);
+    if (referenceVote != null) {
+      return referenceVote;
     }
+
     Long steadyVote = findSteadyVote();
     if (steadyVote != null) {
       return steadyVote;
+    }
+
+    Long trackedVote = findNearVote(votes, timeTracker.findOffsetMs());
+    if (trackedVote != null) {
+      return trackedVote;
     }
 
     List<Long> trackedVotes = votes.stream().filter(vote -> !contradictsTrackedTime(vote)).toList();
@@ -280,6 +282,18 @@ public final class ClockEstimator {
     long recordedOffsetMs = recordedTime.getAsLong() - nowMs;
     List<Long> plausibleVotes = filterVotes(votes, recordedOffsetMs, SAMPLE_EXPIRY_MS);
     return plausibleVotes.equals(List.of(votes.getLast())) ? votes.getLast() : null;
+  }
+
+  /** Returns the vote nearest to {@code offsetMs} within the tolerated skew, or null. */
+  private static @Nullable Long findNearVote(List<Long> votes, @Nullable Long offsetMs) {
+    if (offsetMs == null) {
+      return null;
+    }
+
+    long expectedMs = offsetMs;
+    return filterVotes(votes, expectedMs, ClusterTime.MAX_SKEW_MS).stream()
+        .min(Comparator.comparingLong(vote -> Math.abs(vote - expectedMs)))
+        .orElse(null);
   }
 
   private boolean contradictsTrackedTime(long voteMs) {
