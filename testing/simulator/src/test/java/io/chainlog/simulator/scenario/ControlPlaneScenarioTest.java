@@ -1,5 +1,7 @@
 package io.chainlog.simulator.scenario;
 
+import io.chainlog.testkit.ExpectedFailure;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.client.AppendResult;
@@ -224,6 +226,21 @@ class ControlPlaneScenarioTest extends Scenario {
     assertThat(results)
         .extracting(AppendResult::errorCode)
         .containsExactly(ErrorCode.REQUEST_ID_REUSED, ErrorCode.UNKNOWN_TOPIC);
+  }
+
+  /** Delayed replies stand for the slow commits that confirm a poll. */
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "t36-3", message = "answer for an absent topic")
+  void reportsAbsentTopicWhileConfirmationsAreSlow() {
+    startChain(3);
+    network.delayMessages((_, _, message) -> message instanceof PollReply, TimeUnit.MILLISECONDS.toNanos(1500));
+    runFor(10_000);
+    assertThat(nodeA.getProcess().getCore().isReady()).isTrue();
+
+    var refusal =
+        (Response.Refused) waitForResponse(client.sendRequest(nodeA, id -> new Request.GetTopic(id, "absent")));
+
+    assertThat(refusal.code()).as("answer for an absent topic").isEqualTo(ErrorCode.UNKNOWN_TOPIC);
   }
 
   /** The operator fails the test if status asks for an adoption. */

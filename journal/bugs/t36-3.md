@@ -1,0 +1,7 @@
+# t36-3: With a slow controller leader, no node reports a topic as absent (open)
+
+- **Found by:** a model tester, beside [t29-6](t29-6.md).
+- **Symptom:** With syncs of 1.5 s on the leader, a request for an absent topic gets `UNAVAILABLE` until its timeout.
+- **Cause:** `TableBarrier` waits 1 s for a confirmed poll.
+- **Not tried:** A longer wait. It also delays refusals at the start of a controller outage, and there was no time to test that with the gateways.
+- **Test:** `ControlPlaneScenarioTest.reportsAbsentTopicWhileConfirmationsAreSlow` is expected to fail.
