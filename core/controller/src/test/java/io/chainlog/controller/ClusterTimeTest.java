@@ -323,7 +323,8 @@ class ClusterTimeTest {
     var tracker = new RecordedTimeTracker();
     tracker.recordTime(trueTimeMs - 3000, -3000);
     tracker.recordTime(trueTimeMs, 0);
-    var clock = new ClockEstimator(() -> trueTimeMs + 4000, () -> trueTimeMs, () -> Stream.of(absentNode));
+    var clock =
+        new ClockEstimator(() -> trueTimeMs + 4000, () -> trueTimeMs, () -> Stream.of(absentNode));
     clock.setTimeTracker(tracker);
     cluster.nodes.getFirst().clockSkewMs = 4000;
 

@@ -1,7 +1,5 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.testkit.ExpectedFailure;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.client.AppendResult;
@@ -18,8 +16,10 @@ import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.simulator.workload.ClientMachine;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -233,12 +233,14 @@ class ControlPlaneScenarioTest extends Scenario {
   @ExpectedFailure(bug = "t36-3", message = "answer for an absent topic")
   void reportsAbsentTopicWhileConfirmationsAreSlow() {
     startChain(3);
-    network.delayMessages((_, _, message) -> message instanceof PollReply, TimeUnit.MILLISECONDS.toNanos(1500));
+    network.delayMessages(
+        (_, _, message) -> message instanceof PollReply, TimeUnit.MILLISECONDS.toNanos(1500));
     runFor(10_000);
     assertThat(nodeA.getProcess().getCore().isReady()).isTrue();
 
     var refusal =
-        (Response.Refused) waitForResponse(client.sendRequest(nodeA, id -> new Request.GetTopic(id, "absent")));
+        (Response.Refused)
+            waitForResponse(client.sendRequest(nodeA, id -> new Request.GetTopic(id, "absent")));
 
     assertThat(refusal.code()).as("answer for an absent topic").isEqualTo(ErrorCode.UNKNOWN_TOPIC);
   }
