@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.testkit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.CatalogRecord;
@@ -908,6 +909,34 @@ class RestoreTest {
     assertRefusal(
         new AdminRequest.AdoptNodeState(List.of(spare.id), false),
         "a history that the cluster has left");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "t36-4", message = "adoption of two histories")
+  void refusesTwoTrustedHistoriesOnEmptyControllers() {
+    spare.catalog = restoreAllDirectoriesAfterDeletion(cluster.nodes);
+    startRestoredCopy(spare);
+    loseControllerDisks();
+    cluster.runFor(5000);
+    List<String> nodeIds = cluster.nodes.stream().map(node -> node.id).toList();
+
+    assertThat(cluster.sendAdmin(new AdminRequest.AdoptNodeState(nodeIds, false)))
+        .as("adoption of two histories")
+        .isInstanceOf(AdminResponse.Failure.class);
+  }
+
+  /** The members are as release 1.0.0 left them, without catalogs. */
+  @Test
+  @ExpectedFailure(bug = "t37-1", message = "halt after an interrupted upgrade")
+  void resumesIfOnlyOneNodeHasStoredItsFirstCatalog() {
+    cluster.nodes.forEach(ModelNode::killProcess);
+    List.of(head, middle, tail).forEach(node -> node.catalog = null);
+
+    cluster.restartControllers(cluster.core.createSnapshot());
+    cluster.nodes.forEach(ModelNode::startProcess);
+    cluster.runFor(5000);
+
+    assertThat(cluster.getStatus().halt()).as("halt after an interrupted upgrade").isEmpty();
   }
 
   /** Returns the catalog in which {@code spare} had the deletion. */

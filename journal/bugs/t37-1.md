@@ -1,0 +1,7 @@
+# t37-1: A crash in the first start after release 1.0.0 can require an adoption (open)
+
+- **Found by:** a model tester.
+- **Symptom:** All processes were killed when one of three nodes had stored its first catalog. Every log then waited for an adoption. Nothing was lost.
+- **Cause:** Once any node has a catalog, `NodeObservations` counts a node without one as having lost it.
+- **Not tried:** Recording in the table which nodes have had a catalog. That changes its format, and was found too late.
+- **Test:** `RestoreTest.resumesIfOnlyOneNodeHasStoredItsFirstCatalog` is expected to fail. It models the nodes of that release, but not its table.
