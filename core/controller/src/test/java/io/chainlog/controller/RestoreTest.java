@@ -1,6 +1,5 @@
 package io.chainlog.controller;
 
-import io.chainlog.testkit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.CatalogRecord;
@@ -16,6 +15,7 @@ import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.StateCodec;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
