@@ -912,7 +912,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "t36-4", message = "adoption of two histories")
   void refusesTwoTrustedHistoriesOnEmptyControllers() {
     spare.catalog = restoreAllDirectoriesAfterDeletion(cluster.nodes);
     startRestoredCopy(spare);
@@ -920,9 +919,7 @@ class RestoreTest {
     cluster.runFor(5000);
     List<String> nodeIds = cluster.nodes.stream().map(node -> node.id).toList();
 
-    assertThat(cluster.sendAdmin(new AdminRequest.AdoptNodeState(nodeIds, false)))
-        .as("adoption of two histories")
-        .isInstanceOf(AdminResponse.Failure.class);
+    assertRefusal(new AdminRequest.AdoptNodeState(nodeIds, false), "exists in the other history");
   }
 
   /** The members are as release 1.0.0 left them, without catalogs. */

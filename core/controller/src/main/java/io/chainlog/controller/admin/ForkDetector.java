@@ -2,6 +2,7 @@ package io.chainlog.controller.admin;
 
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.Lineage;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.controller.admin.NodeObservations.Observation;
 import io.chainlog.controller.state.ClusterState;
 import java.util.List;
@@ -56,6 +57,7 @@ final class ForkDetector {
           "the nodes %s have a history that the cluster has left, as after a restore, and their catalogs could delete its later entries; stop them and declare them lost"
               .formatted(formatNodes(outdatedNodes)));
     }
+    observations.selectNewestNode().ifPresent(this::checkDeletions);
 
     // A node that agrees with the table sends no catalog.
     List<Observation> suspects =
@@ -77,6 +79,26 @@ final class ForkDetector {
                                 !getCatalog(newest).lineage().containsStamp(node.poll().stamp()))
                         .toList(),
                     "have another history than " + formatNodes(List.of(newest))));
+  }
+
+  /** No trust lets the catalog of {@code newest} delete a topic that another history has kept. */
+  private void checkDeletions(Observation newest) {
+    for (TopicDescriptor deleted : getCatalog(newest).catalog().deletedTopics()) {
+      List<Observation> holders =
+          voters.stream()
+              .filter(node -> node.catalog() != null)
+              .filter(node -> !getLineage(newest).containsStamp(node.poll().stamp()))
+              .filter(
+                  node ->
+                      getCatalog(node).catalog().topics().stream()
+                          .anyMatch(topic -> topic.logIds().equals(deleted.logIds())))
+              .toList();
+      if (!holders.isEmpty()) {
+        throw AdminException.rejectState(
+            "topic %s is deleted in the history of %s, but exists in the other history of %s, as after a restore; stop the nodes of one history and declare them lost"
+                .formatted(deleted.name(), formatNodes(List.of(newest)), formatNodes(holders)));
+      }
+    }
   }
 
   /**
