@@ -664,6 +664,22 @@ final class KafkaProtocolIT {
     assertRedirection(new MetadataRequestData().setTopics(null).setAllowAutoTopicCreation(false));
   }
 
+  @Test
+  void resolvesNoPatternOfKafkaJsWithoutTheControllers() throws Exception {
+    startCluster(2, 1);
+    cluster.getControllers().getFirst().killProcess();
+    socket = openSocket(0);
+    socket.waitForControllerLoss();
+    MetadataRequestData listing =
+        new MetadataRequestData().setTopics(null).setAllowAutoTopicCreation(true);
+    KafkaSocket subscriber = openSocket(0);
+    subscriber.callApi(new ApiVersionsRequestData(), 2, new ApiVersionsResponseData());
+
+    assertThat(subscriber.callApi(listing, 6, new MetadataResponseData()).brokers()).isNotEmpty();
+    assertThatThrownBy(() -> subscriber.callApi(listing, 6, new MetadataResponseData()))
+        .isInstanceOf(EOFException.class);
+  }
+
   private void assertRedirection(MetadataRequestData request) throws IOException {
     startCluster(2, 1);
     // To the first node, this equals a partition from all servers.

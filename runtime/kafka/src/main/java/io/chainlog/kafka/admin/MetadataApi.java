@@ -55,6 +55,14 @@ public final class MetadataApi {
     boolean isBootstrap =
         exchange.getChannel().attr(HAS_REQUESTED_METADATA).getAndSet(true) == null
             && exchange.getSoftware().requestVersion() >= 0;
+    // A later request for all topics resolves a pattern once, so it needs a current table.
+    if (!view.isCurrent()
+        && !isBootstrap
+        && mayBeKafkaJs(exchange)
+        && request.allowAutoTopicCreation()
+        && request.topics() == null) {
+      return CompletableFuture.failedFuture(Errors.BROKER_NOT_AVAILABLE.exception());
+    }
     return (view.isCurrent()
             ? CompletableFuture.completedFuture(true)
             : ChainConfirmation.confirmChains(cluster, view))
@@ -62,7 +70,7 @@ public final class MetadataApi {
             isConfirmed -> {
               if (!isConfirmed) {
                 return CompletableFuture.completedFuture(
-                    redirectClient(exchange, request, isBootstrap));
+                    redirectClient(exchange, request));
               }
               return mayBeKafkaJs(exchange)
                   ? leaderSelector
@@ -83,11 +91,10 @@ public final class MetadataApi {
   /**
    * kafkajs asks no other broker while this one accepts connections, so it gets a response that
    * omits this one. Other clients are disconnected. So is its admin client, which never allows
-   * topic creation and would show the outdated table. Only its first request may list all topics,
-   * because a later one resolves a subscription's pattern.
+   * topic creation and would show the outdated table.
    */
   private static MetadataResponseData redirectClient(
-      KafkaExchange exchange, MetadataRequestData request, boolean isBootstrap) {
+      KafkaExchange exchange, MetadataRequestData request) {
     ClusterView view = exchange.getView();
     List<Broker> otherBrokers =
         view.getBrokers().stream()
@@ -96,7 +103,6 @@ public final class MetadataApi {
     if (!mayBeKafkaJs(exchange)
         || !request.allowAutoTopicCreation()
         || otherBrokers.isEmpty()
-        || (request.topics() == null && !isBootstrap)
         || (request.topics() != null
             && request.topics().stream().anyMatch(topic -> view.findTopic(topic.name()) == null))) {
       throw Errors.BROKER_NOT_AVAILABLE.exception();
