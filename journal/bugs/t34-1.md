@@ -7,6 +7,6 @@
 - **Fix:** If no replica holds every retained offset, the size counts each offset once, at the mean entry size of one of its holders.
 - **Test:** `PartialReplicaScenarioTest.estimatesLogSizeAsSumOfDisjointParts` failed without the fix.
 - **Rerun:** Its script passed in one run.
-- **Cost:** None measured. The size is inexact where parts overlap and their entries differ in size.
+- **Cost:** None measured. The size is inexact where parts overlap and their entries differ in size; see [t38-1](t38-1.md).
 - **Related:** Status could advise only "start or add a node" although free space on a holder also ends the state. It now names those
   holders. `FullDiskRepairTest.advisesFreeingSpaceOnFullHolderOfShortChain` failed without that.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -13,21 +14,30 @@ import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.TestInfo;
 
 /** Full holders have the start of the log, and members without space for that have the rest. */
 class PartialReplicaScenarioTest extends Scenario {
   private static final int REPETITION_COUNT = 3;
   private static final int LARGE_PAYLOAD_BYTES = 200_000;
   private static final int OLD_ENTRY_COUNT = 33;
+  private static final String SMALL_PREFIX_TAG = "small-prefix";
 
   @BeforeEach
-  void createPartialReplicas() {
+  void createPartialReplicas(TestInfo test) {
     startChain(2);
-    while (log.getCommitOffset() < OLD_ENTRY_COUNT) {
+    long endOffset = OLD_ENTRY_COUNT;
+    if (test.getTags().contains(SMALL_PREFIX_TAG)) {
+      appendEntries(300);
+      endOffset += 300;
+    }
+    while (log.getCommitOffset() < endOffset) {
       byte[] payload = new byte[LARGE_PAYLOAD_BYTES];
       waitForResponse(
           sendEntry(nodeA, EntryFormat.encodeEntry(new byte[] {'c'}, createRequestId(), payload)));
@@ -148,6 +158,26 @@ class PartialReplicaScenarioTest extends Scenario {
         getReplica(nodeA).getStoredBytes() + getReplica(getMembers().getFirst()).getStoredBytes();
 
     assertThat(operator.getLogs().getFirst().storedBytes()).isCloseTo(expectedBytes, within(500L));
+  }
+
+  @RepeatedTest(1)
+  @Tag(SMALL_PREFIX_TAG)
+  @ExpectedFailure(bug = "t38-1", message = "log size during the copy")
+  void keepsLogSizeAfterMembersHaveCopiedSmallEntries() {
+    SimulatedNode head = getMembers().getFirst();
+    long expectedBytes = getReplica(nodeA).getStoredBytes() + getReplica(head).getStoredBytes();
+    operator.sendRequest(new AdminRequest.SetCopyLimit(LARGE_PAYLOAD_BYTES));
+    runFor(1000);
+
+    getMembers().forEach(SimulatedNode::restoreDisk);
+    waitUntil(
+        "the head has copied the small entries",
+        () -> OffsetRanges.countEntries(getReplica(head).getMissingRanges()) <= OLD_ENTRY_COUNT);
+    runFor(3000);
+
+    assertThat(operator.getLogs().getFirst().storedBytes())
+        .as("log size during the copy")
+        .isCloseTo(expectedBytes, within(500L));
   }
 
   private void setRetention(long byteCount, long ageMs) {

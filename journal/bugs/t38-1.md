@@ -1,0 +1,10 @@
+# t38-1: The size of a log without a whole replica was too low during a copy (open)
+
+- **Found by:** a model tester, in the fix of [t34-1](t34-1.md).
+- **Symptom:** The holders had many small entries and then large ones. Once the members had copied the small ones, the log's size fell
+  from 633 to 513 MB. When their free space then shrank, the copy continued and filled their disks. With equal entries it stopped.
+  Status also showed 1.1 MB left to copy, instead of about 465 MB.
+- **Cause:** `ChainView.estimateUnionBytes` counts uncopied offsets at the holder's mean entry size. The result is never below the largest part.
+- **Why it is open:** Reports have no byte counts for ranges, and it was found too late to add them. No fix was attempted in code. Counting
+  each holder in full would count copied entries twice, and could stop a copy that fits.
+- **Test:** `PartialReplicaScenarioTest.keepsLogSizeAfterMembersHaveCopiedSmallEntries` is expected to fail.
