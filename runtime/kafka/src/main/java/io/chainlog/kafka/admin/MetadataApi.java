@@ -69,8 +69,7 @@ public final class MetadataApi {
         .thenCompose(
             isConfirmed -> {
               if (!isConfirmed) {
-                return CompletableFuture.completedFuture(
-                    redirectClient(exchange, request));
+                return CompletableFuture.completedFuture(redirectClient(exchange, request));
               }
               return mayBeKafkaJs(exchange)
                   ? leaderSelector
