@@ -183,6 +183,23 @@ class FullDiskTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "t37-2", message = "segment rewrite")
+  void keepsSpaceForSegmentRewriteAfterResends() throws Exception {
+    int eventBytes = 16 << 10;
+    File disk = createDisk(3 << 20);
+    var reserve = new QueueReserve(disk, 20 << 20);
+    DiskOperation writeEvent = () -> writeBytes(disk, eventBytes);
+    reserve.runAppend(() -> writeBytes(disk, (int) disk.getUsableSpace()));
+
+    // A resend may fail on a full disk. An event that is refused again keeps its new space.
+    for (int index = 0; index < 100; index++) {
+      var unused = catchThrowable(() -> reserve.runResend(eventBytes, writeEvent));
+    }
+
+    assertThat(catchThrowable(() -> reserve.runCopy(writeEvent))).as("segment rewrite").isNull();
+  }
+
+  @Test
   void delaysAppendWhileCopyMayFillTheDisk() throws Exception {
     var reserve = new QueueReserve(directory, 1);
     var append =
