@@ -7,6 +7,6 @@
 - **Test:** `ClusterTimeTest.leavesTimePendingIfLeaderSharesSteppedClockOfOnlyRunningHost` failed without the fix.
 - **Rerun:** Both variants of its script passed in one run each.
 - **Cost:** A correction of that host's clock also waits for another host, or for `declare-lost`.
-- **Open:** A leader that has started since the other hosts stopped remembers no time, and follows the only clock that runs. Its inputs equal those of a
-  correct clock after a longer outage, so only the other controllers' clocks could tell, and they are not sent. That was not tried.
-  `ignoresFastClockOfOnlyRunningHostAfterRestartOfLeader` is expected to fail.
+- **Second fix:** A leader that had started since the other hosts stopped remembered no time, and followed the only running clock. Without a remembered
+  time or a steady node, the time is now pending. `ignoresFastClockOfOnlyRunningHostAfterRestartOfLeader` failed without that. No script shows this case on real processes.
+- **Its cost:** A restarted head waits there with a correct clock too, until another host polls or its nodes are declared lost.

@@ -292,7 +292,6 @@ class ClusterTimeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "t29-1", message = "time of a restarted leader")
   void ignoresFastClockOfOnlyRunningHostAfterRestartOfLeader() {
     var cluster = new ModelCluster(2);
     long trueTimeMs = cluster.scheduler.getWallClockMillis();

@@ -212,10 +212,11 @@ public final class ClockEstimator {
     long medianMs = findMedian(votes);
     long disagreementMs = votes.get(votes.size() / 2) - medianMs;
     int hostCount = Math.min(offsetsByHost.size(), ClusterTime.QUORUM);
-    // The leader may run on the only polling host, so their agreement proves no step of the time.
+    // The leader may run on the only polling host, so their agreement alone proves no time.
     if (hostCount == 1
         && isHostMissing
-        && votes.stream().allMatch(this::contradictsTrackedTime)
+        && (timeTracker.findOffsetMs() == null
+            || votes.stream().allMatch(this::contradictsTrackedTime))
         && findSteadyVote() == null) {
       estimate = Estimate.PENDING;
       return;
