@@ -257,7 +257,7 @@ The scenario tests take about 140 s in one JVM. Eight Surefire forks took as lon
 ## A halt that a delayed command caused
 
 Seed 13031200 at 2dd862d5 failed the availability check. After a power loss, the model delayed a command with `mayFollowRollback` until after that check had cut off a node.
-The command then halted the controllers, which waited for that node, as documented for a restart of most controllers. The command came from a process that had lost power before it
-reached any log, so the model now drops it. A running leader's command may still be delayed, and the check does not wait for it.
-That is stricter than the server, where Ratis appends a command on the submitting thread, so a seed could still fail for it. Ignoring the flag once its leadership has started
-was tried and undone: the server does not need it, and it removed a random draw, after which 3 repetitions of `SlowLinkScenarioTest` failed. Without it, 6 of 50 repetitions of those two scenarios failed too.
+The command then halted the controllers, which waited for that node, as documented for a restart of most controllers.
+The check therefore starts only after such a command. Dropping the commands of ended processes instead was tried, and seed 16102984 then failed on one of a running leader, 2.8 s late.
+The server has no such delay, because Ratis appends a command on the submitting thread. Ignoring the flag once its leadership has started
+was tried and undone too: it removed a random draw, after which 3 repetitions of `SlowLinkScenarioTest` failed; see [slow-uplink](bugs/slow-uplink.md).

@@ -1,11 +1,11 @@
 package io.chainlog.simulator.cluster;
 
+import io.chainlog.controller.state.StateCodec;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.simulator.runtime.EventLoop;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +21,9 @@ public final class ConsensusModel {
   private static final String CONSENSUS_TRAFFIC = "consensus";
   private static final double COMMAND_DELAY_PROBABILITY = 0.005;
 
+  /** Without faults, a command commits and the operator's status shows it within this time. */
+  private static final long HALT_REPORT_NANOS = EventLoop.convertMillis(1_000);
+
   private final SimulatedCluster cluster;
   private final EventLoop loop;
   private final List<SimulatedController> controllers = new ArrayList<>();
@@ -33,6 +36,7 @@ public final class ConsensusModel {
   private @Nullable Snapshot snapshot;
   private boolean delaysCommands;
   private int restartElectionCount;
+  private long delayedHaltDeadlineNanos;
   private long restoreCount;
   private long restoreId;
 
@@ -89,6 +93,11 @@ public final class ConsensusModel {
     return restartElectionCount;
   }
 
+  /** Returns whether a delayed command with {@code mayFollowRollback} can still cause a halt. */
+  boolean isDelayedHaltPending() {
+    return loop.getNowNanos() < delayedHaltDeadlineNanos;
+  }
+
   /** Returns whether most controllers have followed a leader, and reach {@code candidate}. */
   boolean hasCurrentMajority(SimulatedController candidate) {
     long currentCount =
@@ -136,17 +145,20 @@ public final class ConsensusModel {
   }
 
   void submitCommand(SimulatedController sender, byte[] command) {
+    boolean isDelayed = delaysCommands && loop.drawChance(COMMAND_DELAY_PROBABILITY);
     long delayNanos =
-        delaysCommands && loop.drawChance(COMMAND_DELAY_PROBABILITY)
+        isDelayed
             ? loop.drawLogUniform(EventLoop.convertMillis(10), EventLoop.convertMillis(5_000))
             : cluster.getNetwork().drawLatencyNanos();
+    if (isDelayed && StateCodec.decodeCommand(command).mayFollowRollback()) {
+      delayedHaltDeadlineNanos =
+          Math.max(delayedHaltDeadlineNanos, loop.getNowNanos() + delayNanos + HALT_REPORT_NANOS);
+    }
     long submitRestoreCount = restoreCount;
-    // Until it is in the log, a command is only in the memory of the process that submitted it.
-    ControllerProcess process = sender.findProcess();
     loop.schedule(
         delayNanos,
         () -> {
-          if (submitRestoreCount == restoreCount && Objects.equals(process, sender.findProcess())) {
+          if (submitRestoreCount == restoreCount) {
             appendCommand(sender, command);
           }
         });

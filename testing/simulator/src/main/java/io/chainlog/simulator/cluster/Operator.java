@@ -124,6 +124,7 @@ public final class Operator {
   public boolean isHaltPending() {
     ConsensusModel consensus = cluster.getConsensus();
     return !consensus.hasCurrentMajority(consensus.getLeader())
+        || consensus.isDelayedHaltPending()
         || observedElectionCount != consensus.getRestartElectionCount();
   }
 
