@@ -5,4 +5,5 @@
 - **Cause:** The node stayed in its chains, and the guard applied only to one that could not confirm them.
 - **Fix:** It applies to every node whose table is not current.
 - **Test:** `KafkaProtocolIT.resolvesNoPatternOfKafkaJsWithoutTheControllers`, seen to fail without the fix.
-- **Cost:** A new pattern subscription of kafkajs fails while no node reaches the controllers.
+- **Rerun:** Its script passed in one run.
+- **Cost:** [t40-1](t40-1.md). The case of [t40-2](t40-2.md) remains.

@@ -666,18 +666,43 @@ final class KafkaProtocolIT {
 
   @Test
   void resolvesNoPatternOfKafkaJsWithoutTheControllers() throws Exception {
+    assertThat(resolvesPatternWithoutTheControllers(true)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "t40-2", message = "answer from an unconfirmed table")
+  void resolvesNoPatternWithoutTheControllersOrAutomaticTopicCreation() throws Exception {
+    assertThat(resolvesPatternWithoutTheControllers(false))
+        .as("answer from an unconfirmed table")
+        .isFalse();
+  }
+
+  /** A node cannot tell this outage from the loss of its own link, which the tests above model. */
+  @Test
+  @ExpectedFailure(bug = "t40-1", message = "answer while no controller runs")
+  void resolvesAPatternOfKafkaJsWhileAllControllersAreDown() throws Exception {
+    assertThat(resolvesPatternWithoutTheControllers(true))
+        .as("answer while no controller runs")
+        .isTrue();
+  }
+
+  private boolean resolvesPatternWithoutTheControllers(boolean allowsTopicCreation)
+      throws IOException {
     startCluster(2, 1);
     cluster.getControllers().getFirst().killProcess();
     socket = openSocket(0);
     socket.waitForControllerLoss();
     MetadataRequestData listing =
-        new MetadataRequestData().setTopics(null).setAllowAutoTopicCreation(true);
+        new MetadataRequestData().setTopics(null).setAllowAutoTopicCreation(allowsTopicCreation);
     KafkaSocket subscriber = openSocket(0);
     subscriber.callApi(new ApiVersionsRequestData(), 2, new ApiVersionsResponseData());
-
     assertThat(subscriber.callApi(listing, 6, new MetadataResponseData()).brokers()).isNotEmpty();
-    assertThatThrownBy(() -> subscriber.callApi(listing, 6, new MetadataResponseData()))
-        .isInstanceOf(EOFException.class);
+    try {
+      subscriber.callApi(listing, 6, new MetadataResponseData());
+      return true;
+    } catch (EOFException _) {
+      return false;
+    }
   }
 
   private void assertRedirection(MetadataRequestData request) throws IOException {
