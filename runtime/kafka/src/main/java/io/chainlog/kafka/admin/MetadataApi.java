@@ -30,9 +30,6 @@ public final class MetadataApi {
   /** Without topic ids, a client would ignore a re-created topic whose epochs are lower. */
   private static final int FIRST_VERSION_WITH_TOPIC_IDS = 10;
 
-  /** The highest version that kafkajs has. */
-  private static final int KAFKA_JS_VERSION = 6;
-
   private static final AttributeKey<Boolean> HAS_REQUESTED_METADATA =
       AttributeKey.valueOf("hasRequestedMetadata");
 
@@ -54,11 +51,11 @@ public final class MetadataApi {
     // kafkajs sends ApiVersions only on its first connection.
     boolean isBootstrap =
         exchange.getChannel().attr(HAS_REQUESTED_METADATA).getAndSet(true) == null
-            && exchange.getSoftware().requestVersion() >= 0;
+            && exchange.getProfile().hasNegotiatedVersions();
     // A later request for all topics resolves a pattern once, so it needs a current table.
     if (!view.isCurrent()
         && !isBootstrap
-        && mayBeKafkaJs(exchange)
+        && needsSingleLeader(exchange)
         && request.allowAutoTopicCreation()
         && request.topics() == null) {
       return CompletableFuture.failedFuture(Errors.BROKER_NOT_AVAILABLE.exception());
@@ -71,7 +68,7 @@ public final class MetadataApi {
               if (!isConfirmed) {
                 return CompletableFuture.completedFuture(redirectClient(exchange, request));
               }
-              return mayBeKafkaJs(exchange)
+              return needsSingleLeader(exchange)
                   ? leaderSelector
                       .selectLeader(exchange.getClientId())
                       .thenApply(
@@ -83,8 +80,8 @@ public final class MetadataApi {
             });
   }
 
-  private static boolean mayBeKafkaJs(KafkaExchange exchange) {
-    return exchange.getVersion() == KAFKA_JS_VERSION && exchange.getSoftware().mayBeKafkaJs();
+  private static boolean needsSingleLeader(KafkaExchange exchange) {
+    return exchange.getProfile().needsSingleLeader(exchange.getVersion());
   }
 
   /**
@@ -99,7 +96,7 @@ public final class MetadataApi {
         view.getBrokers().stream()
             .filter(broker -> !broker.equals(view.findLocalBroker()))
             .toList();
-    if (!mayBeKafkaJs(exchange)
+    if (!needsSingleLeader(exchange)
         || !request.allowAutoTopicCreation()
         || otherBrokers.isEmpty()
         || (request.topics() != null

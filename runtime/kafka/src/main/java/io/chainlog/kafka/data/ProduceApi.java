@@ -134,7 +134,7 @@ public final class ProduceApi {
         partition.records() instanceof MemoryRecords present ? present : MemoryRecords.EMPTY;
     var log = new LogName(topic, partition.index());
     CompletableFuture<Long> result =
-        requestBytes > MAX_REQUEST_ENTRY_BYTES && exchange.getSoftware().mayBeKafkaJs()
+        requestBytes > MAX_REQUEST_ENTRY_BYTES && exchange.getProfile().repeatsWholeRequest()
             ? deferBatch(exchange, log, records, acks)
             : Results.callAsync(() -> appendBatch(exchange, log, records, acks));
     earlierBatches = CompletableFuture.allOf(earlierBatches, result);
@@ -151,12 +151,12 @@ public final class ProduceApi {
                 throw error.exception();
               }
               if (error == Errors.DUPLICATE_SEQUENCE_NUMBER
-                  && exchange.getSoftware().mayBeKafkaPython(exchange.getVersion())) {
-                // It fails the batch after either code, and would reuse its sequence for ever.
+                  && !exchange.getProfile().acceptsDuplicateSequenceError(exchange.getVersion())) {
+                // The batch fails too, but the producer takes a new id.
                 error = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
               }
               if (error == Errors.DUPLICATE_SEQUENCE_NUMBER
-                  && !exchange.getSoftware().recognizesUnknownOffset()) {
+                  && !exchange.getProfile().recognizesUnknownOffset()) {
                 response.setBaseOffset(UNKNOWN_BASE_OFFSET);
               }
               return response
@@ -267,11 +267,9 @@ public final class ProduceApi {
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception("the node has no contact with the controllers");
     }
     if (!pendingAppends.admitsBatch(log, acks)) {
-      // librdkafka counts the retries after other codes. Its backoff overflows at the 26th, which
-      // splits a retried batch and is fatal to the producer.
-      throw (exchange.getSoftware().isJava()
-              ? Errors.NOT_ENOUGH_REPLICAS
-              : Errors.NOT_LEADER_OR_FOLLOWER)
+      throw (exchange.getProfile().countsProduceRetries()
+              ? Errors.NOT_LEADER_OR_FOLLOWER
+              : Errors.NOT_ENOUGH_REPLICAS)
           .exception("log " + log + " has not committed earlier batches");
     }
     if (requestBytes > MAX_REQUEST_ENTRY_BYTES) {
@@ -291,13 +289,12 @@ public final class ProduceApi {
   }
 
   private ProducerStream createStream(KafkaExchange exchange, StreamKey key, LogName log) {
-    // Java's client keeps a partition's epoch until its batches are resolved.
     return new ProducerStream(
         cluster,
         pendingAppends,
         log,
         key.userName() + "#" + (key.producerId() < 0 ? chooseProducerId() : key.producerId()),
-        /* renumbersBatches= */ !exchange.getSoftware().isJava());
+        exchange.getProfile().renumbersUnresolvedBatches());
   }
 
   private long chooseProducerId() {

@@ -143,7 +143,7 @@ public final class MembershipApis {
       SyncGroupRequestData request,
       GroupCoordinator.LoadedGroup group,
       SyncGroupResponseData response) {
-    if (exchange.getSoftware().validatesCommittedOffsets()) {
+    if (exchange.getProfile().validatesCommittedOffsets()) {
       return CompletableFuture.completedFuture(response);
     }
     return coordinator

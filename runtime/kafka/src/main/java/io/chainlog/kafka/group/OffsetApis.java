@@ -66,9 +66,9 @@ public final class OffsetApis {
             throw Errors.REBALANCE_IN_PROGRESS.exception();
           }
         };
-    // librdkafka fails a commit after three refusals. Its heartbeats wait behind a held one.
+    // The client's heartbeats wait behind a held commit.
     CompletableFuture<Void> hold =
-        exchange.getSoftware().mayBeLibrdkafka()
+        exchange.getProfile().limitsCommitRetries()
             ? coordinator.holdCommit(exchange, request.groupId(), memberCheck)
             : CompletableFuture.allOf();
     CompletableFuture<GroupStore> store =
@@ -242,7 +242,7 @@ public final class OffsetApis {
                         : CompletableFuture.completedFuture(
                             new OffsetFetchResponsePartition().setCommittedOffset(defaultOffset)))
             .exceptionallyCompose(OffsetApis::describeAbandonedOffset);
-    if (!exchange.getSoftware().validatesCommittedOffsets()) {
+    if (!exchange.getProfile().validatesCommittedOffsets()) {
       return verified;
     }
     if (!exchange.getView().isCurrent()) {

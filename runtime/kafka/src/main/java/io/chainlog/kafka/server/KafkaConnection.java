@@ -282,9 +282,9 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     }
     if (request.body() instanceof ApiVersionsRequestData versions) {
       channel
-          .attr(KafkaExchange.SOFTWARE)
+          .attr(KafkaExchange.PROFILE)
           .set(
-              new ClientSoftware(
+              new ClientProfile(
                   versions.clientSoftwareName(), versions.clientSoftwareVersion(), version));
     }
     var exchange =

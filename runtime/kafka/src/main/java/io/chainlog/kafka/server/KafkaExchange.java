@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The context of one request, until its response is encoded. Confined to the gateway's loop. */
 public final class KafkaExchange {
-  static final AttributeKey<ClientSoftware> SOFTWARE = AttributeKey.valueOf("kafkaSoftware");
+  static final AttributeKey<ClientProfile> PROFILE = AttributeKey.valueOf("kafkaProfile");
 
   /**
    * A response takes this fraction of the free output memory, so slow links never use all of it.
@@ -77,7 +77,7 @@ public final class KafkaExchange {
    * serves kafkajs, whose Metadata names one leader for all partitions.
    */
   public TopicDescriptor checkLeadership(LogName log) {
-    if (getSoftware().mayBeKafkaJs()) {
+    if (getProfile().needsRelay()) {
       return view.checkPartition(log);
     }
     TopicDescriptor topic = view.checkLeadership(log);
@@ -119,8 +119,8 @@ public final class KafkaExchange {
     memoryGate.addBytes(addedBytes);
   }
 
-  public ClientSoftware getSoftware() {
-    return Objects.requireNonNullElse(channel.attr(SOFTWARE).get(), ClientSoftware.UNKNOWN);
+  public ClientProfile getProfile() {
+    return Objects.requireNonNullElse(channel.attr(PROFILE).get(), ClientProfile.ANONYMOUS);
   }
 
   /** Returns the size to which a response should be limited now. */

@@ -1,0 +1,123 @@
+package io.chainlog.kafka.server;
+
+import java.util.regex.Pattern;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+
+/**
+ * What a connection's client can do, as inferred from its ApiVersions request. Only this class
+ * identifies client libraries; handlers ask for a capability.
+ */
+public final class ClientProfile {
+  private static final int NO_REQUEST = -1;
+
+  /** kafkajs, kafka-python and Sarama send ApiVersions on at most their first connection. */
+  static final ClientProfile ANONYMOUS = new ClientProfile("", "", NO_REQUEST);
+
+  /** The highest versions that kafkajs has. */
+  private static final int KAFKA_JS_API_VERSIONS_VERSION = 2;
+
+  private static final int KAFKA_JS_METADATA_VERSION = 6;
+  private static final int KAFKA_JS_PRODUCE_VERSION = 7;
+
+  /** Releases from 2.13, also as part of the version of confluent-kafka-python. */
+  private static final Pattern VALIDATING_LIBRDKAFKA =
+      Pattern.compile("rdkafka-v?(2\\.(1[3-9]|[2-9]\\d)|[3-9])\\.");
+
+  private final String softwareName;
+  private final String softwareVersion;
+  private final int apiVersionsVersion;
+
+  /** {@code softwareName} and {@code softwareVersion} are empty before version 3 of the request. */
+  ClientProfile(String softwareName, String softwareVersion, int apiVersionsVersion) {
+    this.softwareName = softwareName;
+    this.softwareVersion = softwareVersion;
+    this.apiVersionsVersion = apiVersionsVersion;
+  }
+
+  /** Returns whether this can be the client's first connection. */
+  public boolean hasNegotiatedVersions() {
+    return apiVersionsVersion != NO_REQUEST;
+  }
+
+  /** Returns whether the client's retries are complete only if all partitions have one leader. */
+  public boolean needsSingleLeader(short metadataVersion) {
+    return mayBeKafkaJs() && metadataVersion == KAFKA_JS_METADATA_VERSION;
+  }
+
+  /** Returns whether the client may have received a single leader, which must relay. */
+  public boolean needsRelay() {
+    return mayBeKafkaJs();
+  }
+
+  /** Returns whether one refused batch may make the client repeat all batches of the request. */
+  public boolean repeatsWholeRequest() {
+    return mayBeKafkaJs();
+  }
+
+  /**
+   * Returns whether the client selects partitions and sequences again at each retry, as kafkajs
+   * does. This leads to a refusal, so the batch must also have the header that kafkajs writes.
+   * Java's releases 2.0 to 2.3 and kafka-python send no leader epoch, and Sarama no max timestamp.
+   */
+  public boolean rebuildsRetries(short produceVersion, DefaultRecordBatch batch) {
+    return mayBeKafkaJs()
+        && produceVersion <= KAFKA_JS_PRODUCE_VERSION
+        && batch.partitionLeaderEpoch() == 0
+        && batch.maxTimestamp() != DefaultRecordBatch.NO_TIMESTAMP;
+  }
+
+  /** Java's client keeps a partition's producer epoch until its batches are resolved. */
+  public boolean renumbersUnresolvedBatches() {
+    return !isJava();
+  }
+
+  /**
+   * Returns whether only NOT_LEADER_OR_FOLLOWER is safe to repeat. librdkafka counts the retries
+   * after other codes. Its backoff overflows at the 26th, which splits a retried batch and is fatal
+   * to the producer.
+   */
+  public boolean countsProduceRetries() {
+    return !isJava();
+  }
+
+  /** kafka-python fails the batch after DUPLICATE_SEQUENCE_NUMBER, and reuses its sequence. */
+  public boolean acceptsDuplicateSequenceError(short produceVersion) {
+    return !softwareName.equals("kafka-python")
+        && (hasNegotiatedVersions() || produceVersion <= KAFKA_JS_PRODUCE_VERSION);
+  }
+
+  /**
+   * Returns whether the client takes a base offset of -1, and only that, as unknown. Java's
+   * releases before 2.4 send version 1 or 2 of ApiVersions, which librdkafka skips.
+   */
+  public boolean recognizesUnknownOffset() {
+    return isJava() || apiVersionsVersion == 1 || apiVersionsVersion == 2;
+  }
+
+  /**
+   * librdkafka fails a commit after three refusals. Its bindings and applications choose their own
+   * names.
+   */
+  public boolean limitsCommitRetries() {
+    return !softwareName.isEmpty() && !isJava() && !softwareName.equals("kafka-python");
+  }
+
+  /**
+   * Returns whether the client validates a committed offset's leader epoch before its first fetch.
+   * Java's releases 2.4 to 2.7 name themselves, but get no leader epochs in their metadata.
+   */
+  public boolean validatesCommittedOffsets() {
+    if (isJava()) {
+      return !softwareVersion.matches("2\\.[4-7]\\..*");
+    }
+    return VALIDATING_LIBRDKAFKA.matcher(softwareName + "-" + softwareVersion).find();
+  }
+
+  private boolean mayBeKafkaJs() {
+    return apiVersionsVersion == KAFKA_JS_API_VERSIONS_VERSION || !hasNegotiatedVersions();
+  }
+
+  private boolean isJava() {
+    return softwareName.equals("apache-kafka-java");
+  }
+}
