@@ -124,7 +124,7 @@ final class CommandSubmitter {
               count == changes.size() ? finalScope : partScope,
               recordsTime,
               mayFollowRollback);
-      byte[] bytes = StateCodec.encodeCommand(command);
+      byte[] bytes = encodeCommand(command);
       if (bytes.length <= MAX_COMMAND_BYTES || count <= 1) {
         if (count > 0) {
           pendingDecisions.add(
@@ -138,11 +138,15 @@ final class CommandSubmitter {
     }
   }
 
+  private byte[] encodeCommand(Command command) {
+    return StateCodec.encodeCommand(command, state.computeClusterVersion(command.changes()));
+  }
+
   void handleTick(long nowMs) {
     for (PendingDecision decision : pendingDecisions) {
       if (nowMs - decision.submitTimeMs >= RESUBMIT_TIMEOUT_MS) {
         decision.submitTimeMs = nowMs;
-        environment.submitCommand(StateCodec.encodeCommand(decision.command));
+        environment.submitCommand(encodeCommand(decision.command));
       }
     }
     if (nowMs - submitTimeMs >= CONFIRMATION_INTERVAL_MS) {

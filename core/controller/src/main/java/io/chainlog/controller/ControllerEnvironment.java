@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.admin.ControllerStatus;
 import java.util.List;
 
@@ -54,5 +55,10 @@ public interface ControllerEnvironment {
 
   default boolean usesStandbys() {
     return true;
+  }
+
+  /** Returns the version at which a new cluster starts. */
+  default int getInitialClusterVersion() {
+    return ClusterVersion.LATEST;
   }
 }

@@ -380,7 +380,12 @@ final class Leadership {
 
   private void submitStart(long nowMs) {
     var changes = new ArrayList<>(planSettings(skipEpochsOfColdStart(nowMs)));
-    changes.add(new Change.StartLeadership(environment.generateRandomLong()));
+    long leadershipId = environment.generateRandomLong();
+    int initialVersion = environment.getInitialClusterVersion();
+    if (state.getSettings().clusterId() == 0 && initialVersion > state.getClusterVersion()) {
+      changes.add(new Change.FinalizeUpgrade(initialVersion, leadershipId));
+    }
+    changes.add(new Change.StartLeadership(leadershipId));
     submitter.submitChanges(
         changes,
         List.of(),

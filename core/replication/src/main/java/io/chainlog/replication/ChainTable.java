@@ -3,6 +3,7 @@ package io.chainlog.replication;
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
@@ -30,8 +31,10 @@ public final class ChainTable {
   private final List<ObjIntConsumer<TopicDescriptor>> deletionListeners = new ArrayList<>();
   private final Map<Integer, TopicDescriptor> deletedTopicsByLogId = new HashMap<>();
 
-  /** The only field that other threads may read. */
+  /** Other threads may read only this field and {@link #clusterVersion}. */
   private volatile long version;
+
+  private volatile int clusterVersion = ClusterVersion.OLDEST;
 
   private Map<Integer, List<Catalog.AcceptedLoss>> lossesByLogId = Map.of();
   private long topicGeneration;
@@ -54,6 +57,7 @@ public final class ChainTable {
     }
     update.chains().forEach(chain -> chains.put(chain.logId(), chain));
     if (update.catalog() != null) {
+      raiseClusterVersion(update.catalog().getClusterVersion());
       update.catalog().deletedTopics().forEach(this::deleteTopic);
       lossesByLogId =
           update.catalog().losses().stream()
@@ -132,6 +136,15 @@ public final class ChainTable {
 
   public long getVersion() {
     return version;
+  }
+
+  /** Returns the highest {@link ClusterVersion} that this node knows to be committed. */
+  public int getClusterVersion() {
+    return clusterVersion;
+  }
+
+  public void raiseClusterVersion(int committedVersion) {
+    clusterVersion = Math.max(clusterVersion, committedVersion);
   }
 
   public long getTopicGeneration() {

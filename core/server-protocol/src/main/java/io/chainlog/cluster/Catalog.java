@@ -1,5 +1,6 @@
 package io.chainlog.cluster;
 
+import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
 
 /**
@@ -9,6 +10,7 @@ import java.util.List;
  * @param nextLogId no log has ever had this id or a higher one
  * @param deletedTopics tombstones: an operator has deleted these topics and their logs
  * @param baseEpoch the highest epoch that an adoption or a cold start has skipped
+ * @param clusterVersion the committed version, as of {@link ClusterVersion#encodeField}
  */
 public record Catalog(
     long topicGeneration,
@@ -18,7 +20,13 @@ public record Catalog(
     List<Node> nodes,
     List<AcceptedLoss> losses,
     long clusterId,
-    long baseEpoch) {
+    long baseEpoch,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) int clusterVersion) {
+
+  public int getClusterVersion() {
+    return ClusterVersion.decodeField(clusterVersion);
+  }
+
   /**
    * A registered data directory.
    *

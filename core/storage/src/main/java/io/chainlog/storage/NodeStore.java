@@ -31,6 +31,14 @@ public interface NodeStore {
   /** Binds a new directory to a cluster. The binding is durable before any later change. */
   void setClusterId(long clusterId);
 
+  /** Returns the cluster version in whose formats the store writes. */
+  int getClusterVersion();
+
+  /**
+   * Starts a checkpoint in the formats of {@code version}, if that is higher than the present one.
+   */
+  void raiseClusterVersion(int version);
+
   /** Binds a converted or rebuilt directory to this node, once the controllers have accepted it. */
   void confirmNodeId();
 

@@ -1,6 +1,8 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.controller.state.ClusterState;
 
 /** Refuses an admin request. It becomes an {@link AdminResponse.Failure}. */
 final class AdminException extends RuntimeException {
@@ -23,6 +25,14 @@ final class AdminException extends RuntimeException {
 
   static AdminException rejectState(String message) {
     return new AdminException(AdminResponse.Code.FAILED_PRECONDITION, message);
+  }
+
+  /** Refuses {@code feature} until the cluster has committed {@code requiredVersion}. */
+  static void checkClusterVersion(ClusterState state, int requiredVersion, String feature) {
+    if (state.getClusterVersion() < requiredVersion) {
+      throw rejectState(
+          ClusterVersion.formatRefusal(feature, requiredVersion, state.getClusterVersion()));
+    }
   }
 
   static void checkRange(String name, long value, long min, long max) {

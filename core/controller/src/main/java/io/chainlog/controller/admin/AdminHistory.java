@@ -1,11 +1,13 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.wire.VersionCheck;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.LogRecord;
@@ -29,7 +31,10 @@ public final class AdminHistory {
     this.state = state;
   }
 
-  /** Answers a repeated or outdated call, and passes any other to {@code planner}. */
+  /**
+   * Answers a call that is repeated, outdated or too new for the cluster version, and passes any
+   * other to {@code planner}.
+   */
   public AdminOutcome planCall(
       AdminCall call, long timeMs, boolean isHalted, Function<AdminRequest, AdminOutcome> planner) {
     AdminCondition condition = call.condition();
@@ -41,6 +46,15 @@ public final class AdminHistory {
           && change.request().equals(json)) {
         return AdminOutcome.createAnswer(new AdminResponse.Result(true, change.effects()));
       }
+    }
+    VersionCheck.Requirement unmet =
+        VersionCheck.findUnmetRequirement(call.request(), state.getClusterVersion());
+    if (unmet != null) {
+      return AdminOutcome.createAnswer(
+          AdminException.rejectState(
+                  ClusterVersion.formatRefusal(
+                      unmet.name(), unmet.version(), state.getClusterVersion()))
+              .toResponse());
     }
     AdminOutcome outcome = planner.apply(call.request());
     if (outcome.changes().isEmpty()

@@ -2,9 +2,11 @@ package io.chainlog.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,14 @@ public sealed interface Change {
 
   /** Stamps the table versions from this one on with the id of a new leader. */
   record StartLeadership(long leadershipId) implements Change {}
+
+  /**
+   * Commits a cluster version, together with the changes of {@link UpgradeInitializer}.
+   *
+   * @param seed a random value, from which the initializer derives ids
+   */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record FinalizeUpgrade(int version, long seed) implements Change {}
 
   record RecordAdminChange(AdminChange change) implements Change {}
 

@@ -1,6 +1,7 @@
 package io.chainlog.controller.state;
 
 import io.chainlog.cluster.Catalog;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.Lineage;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
@@ -63,6 +64,8 @@ public final class ClusterState {
 
   private long commandCount;
 
+  private int clusterVersion = ClusterVersion.OLDEST;
+
   public static ClusterState restoreState(Snapshot snapshot) {
     var state = new ClusterState();
     state.revisions.restoreSnapshot(snapshot);
@@ -75,6 +78,7 @@ public final class ClusterState {
     state.tableVersion = snapshot.tableVersion();
     state.commandCount = snapshot.commandCount();
 
+    state.clusterVersion = ClusterVersion.decodeField(snapshot.clusterVersion());
     state.settings = snapshot.settings();
     snapshot.nodes().forEach(node -> state.nodes.put(node.value().getIdentity().nodeId(), node));
     snapshot.topics().forEach(topic -> state.putTopic(topic.value(), topic.version()));
@@ -105,7 +109,8 @@ public final class ClusterState {
         lineage.leaderships(),
         recordedTimeMs,
         getAdminChanges(),
-        new TreeMap<>(reservedTopicNames));
+        new TreeMap<>(reservedTopicNames),
+        ClusterVersion.encodeField(clusterVersion));
   }
 
   /** Returns whether the command has changes, and the state is as they require. */
@@ -134,20 +139,31 @@ public final class ClusterState {
   }
 
   private List<Change> applyChanges(Command command) {
-    List<Change> changes = revisions.recordCommand(command);
+    var changes = new ArrayList<Change>();
     boolean isVisible = false;
-    for (Change change : changes) {
-      if (changesCatalog(change)) {
-        catalogVersion = tableVersion + 1;
-        isVisible = true;
-      }
-      isVisible |= applyChange(change, tableVersion + 1, command.timeMs());
+    for (Change change : revisions.recordCommand(command)) {
+      isVisible |= recordChange(change, command.timeMs(), changes);
     }
     if (isVisible) {
       tableVersion++;
       table = null;
     }
     return changes;
+  }
+
+  /** Applies the change and those that it implies, and returns whether nodes see any. */
+  private boolean recordChange(Change change, long timeMs, List<Change> appliedChanges) {
+    boolean isVisible = changesCatalog(change);
+    if (isVisible) {
+      catalogVersion = tableVersion + 1;
+    }
+    isVisible |= applyChange(change, tableVersion + 1, timeMs);
+    appliedChanges.add(change);
+    if (change instanceof Change.FinalizeUpgrade upgrade) {
+      UpgradeInitializer.initializeState(
+          this, upgrade, implied -> recordChange(implied, timeMs, appliedChanges));
+    }
+    return isVisible;
   }
 
   private boolean changesCatalog(Change change) {
@@ -164,6 +180,7 @@ public final class ClusterState {
       }
       case Change.PutTopic _, Change.DeleteTopic _, Change.UnlistTopic _, Change.PutSettings _ ->
           true;
+      case Change.FinalizeUpgrade _ -> true;
       default -> false;
     };
   }
@@ -172,6 +189,8 @@ public final class ClusterState {
   private boolean applyChange(Change change, long version, long timeMs) {
     switch (change) {
       case Change.PutSettings put -> settings = put.settings();
+      case Change.FinalizeUpgrade upgrade ->
+          clusterVersion = Math.max(clusterVersion, upgrade.version());
       case Change.SkipTableVersions skip -> {
         tableVersion = Math.max(tableVersion, skip.version());
         lineage =
@@ -320,7 +339,8 @@ public final class ClusterState {
         getNodes().stream().map(NodeRecord::createCatalogEntry).toList(),
         losses,
         settings.clusterId(),
-        settings.restore().baseEpoch());
+        settings.restore().baseEpoch(),
+        ClusterVersion.encodeField(clusterVersion));
   }
 
   public long countExpectedNodes() {
@@ -364,6 +384,19 @@ public final class ClusterState {
 
   public long getTableVersion() {
     return tableVersion;
+  }
+
+  /** Returns the committed {@link ClusterVersion}. */
+  public int getClusterVersion() {
+    return clusterVersion;
+  }
+
+  /** Returns the cluster version after {@code changes}, in whose format they are written. */
+  public int computeClusterVersion(List<Change> changes) {
+    return changes.stream()
+        .mapToInt(
+            change -> change instanceof Change.FinalizeUpgrade upgrade ? upgrade.version() : 0)
+        .reduce(clusterVersion, Math::max);
   }
 
   public ClusterSettings getSettings() {

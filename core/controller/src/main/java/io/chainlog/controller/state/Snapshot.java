@@ -1,10 +1,12 @@
 package io.chainlog.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
 import java.util.Map;
 
@@ -29,4 +31,5 @@ public record Snapshot(
     @JsonProperty(defaultValue = "[]") List<TableStamp> leaderships,
     @JsonProperty(defaultValue = "0") long recordedTimeMs,
     @JsonProperty(defaultValue = "[]") List<AdminChange> adminChanges,
-    @JsonProperty(defaultValue = "{}") Map<String, Long> reservedTopicNames) {}
+    @JsonProperty(defaultValue = "{}") Map<String, Long> reservedTopicNames,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) int clusterVersion) {}

@@ -1,26 +1,26 @@
 package io.chainlog.controller.state;
 
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.wire.VersionedJson;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import tools.jackson.core.JsonParser;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
-import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JacksonModule;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
-import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Upgrades the records in commands and snapshots of an earlier format version.
+ * Upgrades the records in commands and snapshots of the format versions before {@link
+ * ClusterVersion#OLDEST}.
  *
- * <p>A new component declares its value for old records as JSON text, for example
+ * <p>A component that those lack declares its value for them as JSON text, for example
  * {@code @JsonProperty(defaultValue = "[]")}. A component that was removed, renamed or given
  * another type needs an entry in {@link #CONVERSIONS}.
  */
@@ -51,7 +51,7 @@ final class StateMigration extends ValueDeserializerModifier {
       }
     }
     Consumer<ObjectNode> conversion = CONVERSIONS.getOrDefault(description.getBeanClass(), _ -> {});
-    return new UpgradingDeserializer(
+    return VersionedJson.editBeforeReading(
         deserializer, conversion.andThen(record -> defaults.forEach(record::putIfAbsent)));
   }
 
@@ -59,30 +59,6 @@ final class StateMigration extends ValueDeserializerModifier {
   private static void convertChain(ObjectNode chain) {
     if (chain.remove("deletions") != null) {
       chain.putObject("repairs");
-    }
-  }
-
-  private static final class UpgradingDeserializer extends DelegatingDeserializer {
-    private final Consumer<ObjectNode> upgrade;
-
-    UpgradingDeserializer(ValueDeserializer<?> delegate, Consumer<ObjectNode> upgrade) {
-      super(delegate);
-      this.upgrade = upgrade;
-    }
-
-    @Override
-    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
-      return new UpgradingDeserializer(delegate, upgrade);
-    }
-
-    @Override
-    public Object deserialize(JsonParser parser, DeserializationContext context) {
-      ObjectNode record = context.readValue(parser, ObjectNode.class);
-      upgrade.accept(record);
-      try (JsonParser upgraded = record.traverse(context)) {
-        upgraded.nextToken();
-        return super.deserialize(upgraded, context);
-      }
     }
   }
 }

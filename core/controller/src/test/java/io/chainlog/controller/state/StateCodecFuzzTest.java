@@ -3,6 +3,7 @@ package io.chainlog.controller.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.MalformedDataException;
 import java.util.List;
@@ -26,7 +27,8 @@ class StateCodecFuzzTest {
                     List.of(new Command.CommitOffset(3, 1, 9)),
                     Command.Scope.CLUSTER,
                     true,
-                    false)),
+                    false),
+                ClusterVersion.OLDEST),
             StateCodec.encodeSnapshot(new ClusterState().createSnapshot()))
         .map(bytes -> Arguments.of((Object) bytes));
   }

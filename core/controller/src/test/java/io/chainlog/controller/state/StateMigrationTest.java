@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.MalformedDataException;
 import java.io.IOException;
@@ -65,7 +66,7 @@ class StateMigrationTest {
   @Test
   void rejectsLaterFormatVersion() {
     byte[] bytes = StateCodec.encodeSnapshot(new ClusterState().createSnapshot());
-    bytes[0]++;
+    bytes[0] = ClusterVersion.LATEST + 1;
 
     assertThatThrownBy(() -> StateCodec.decodeSnapshot(bytes))
         .isInstanceOf(MalformedDataException.class)

@@ -92,6 +92,7 @@ public final class NodeCore {
         new ControllerPoller(controllerAddresses, scheduler, environment, this::createPoll);
     this.components =
         new NodeComponents(descriptor.identity(), store, scheduler, environment, poller);
+    getTable().raiseClusterVersion(store.getClusterVersion());
     this.flushQueue = new FlushQueue(scheduler);
     this.rejoinTracker =
         new RejoinTracker(
@@ -456,6 +457,7 @@ public final class NodeCore {
     }
     store.confirmNodeId();
     if (getTable().applyUpdate(update)) {
+      store.raiseClusterVersion(getTable().getClusterVersion());
       catalogKeeper.recordUpdate(update);
       rejoinTracker.handleTableUpdate();
       if (update.catalog() != null) {

@@ -1,5 +1,6 @@
 package io.chainlog.cluster.admin;
 
+import io.chainlog.cluster.wire.VersionedJson;
 import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.protocol.TopicNames;
@@ -20,13 +21,18 @@ public final class AdminJson {
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .addModule(VersionedJson.createReadingModule())
           .build();
+
+  /** An earlier release refuses a request with an unknown key, but ignores one in a response. */
+  private static final JsonMapper REQUEST_MAPPER =
+      MAPPER.rebuild().addModule(VersionedJson.createWritingModule()).build();
 
   private AdminJson() {}
 
   /** Encodes any record of this package. */
   public static String encodeJson(Object value) {
-    return MAPPER.writeValueAsString(value);
+    return (value instanceof AdminRequest ? REQUEST_MAPPER : MAPPER).writeValueAsString(value);
   }
 
   /** Decodes a request, or throws {@link MalformedDataException}. */
@@ -42,7 +48,8 @@ public final class AdminJson {
     }
     AdminRequest decoded = decodeJson(request.toString(), AdminRequest.class);
     // A misspelled key of the condition would make the change unconditional.
-    request.remove(MAPPER.readTree(encodeRequest(decoded, AdminCondition.NONE)).propertyNames());
+    request.remove(MAPPER.valueToTree(decoded).propertyNames());
+    request.remove(MAPPER.valueToTree(AdminCondition.NONE).propertyNames());
     if (!request.isEmpty()) {
       throw new MalformedDataException(
           "invalid AdminRequest: unknown keys %.200s"
@@ -79,7 +86,7 @@ public final class AdminJson {
 
   /** Encodes a request together with the keys of its condition. */
   public static String encodeRequest(AdminRequest request, AdminCondition condition) {
-    ObjectNode object = MAPPER.valueToTree(request);
+    ObjectNode object = REQUEST_MAPPER.valueToTree(request);
     return object.setAll(MAPPER.<ObjectNode>valueToTree(condition)).toString();
   }
 

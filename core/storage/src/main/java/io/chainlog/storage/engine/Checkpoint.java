@@ -2,6 +2,7 @@ package io.chainlog.storage.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
@@ -26,8 +27,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** An immutable copy of the store's state at the start of a stream file, and its file format. */
+/**
+ * An immutable copy of the store's state at the start of a stream file, and its file format.
+ *
+ * @param formatVersion the {@link ClusterVersion} of the whole directory; an earlier release
+ *     refuses it
+ */
 record Checkpoint(
+    int formatVersion,
     long clusterId,
     long streamNumber,
     long nextFileNumber,
@@ -40,12 +47,6 @@ record Checkpoint(
     long registeredStorageId,
     List<Long> abandonedStorageIds,
     List<StoreFile> obsoleteDataFiles) {
-  /**
-   * The version of the whole directory. A store writes a checkpoint before any record, so an
-   * earlier release refuses the directory before it can mistake a newer record for damage.
-   */
-  static final int FORMAT_VERSION = 3;
-
   /** The version that release 1.0.0 wrote. */
   static final int OLDEST_FORMAT_VERSION = 1;
 
@@ -104,7 +105,7 @@ record Checkpoint(
 
   void writeFile(StorageDirectory directory, StoreFile file) throws IOException {
     var writer = new MirroredFileWriter(directory, file);
-    ByteBuffer header = writer.beginItem(MAX_ITEM_BYTES).putInt(FORMAT_VERSION);
+    ByteBuffer header = writer.beginItem(MAX_ITEM_BYTES).putInt(formatVersion);
     header.putLong(clusterId).putLong(streamNumber).putLong(nextFileNumber);
     var fileIndexes = new HashMap<DataFile, Integer>();
     writeList(
@@ -147,13 +148,14 @@ record Checkpoint(
     MirroredFileReader reader = MirroredFileReader.openFile(directory, file);
     ByteBuffer header = reader.readItem();
     int version = header.getInt();
-    if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
+    if (version < OLDEST_FORMAT_VERSION || version > ClusterVersion.LATEST) {
       throw new IOException(
           "file=%s has formatVersion=%d, but this release reads only versions %d to %d"
-              .formatted(file.name(), version, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
+              .formatted(file.name(), version, OLDEST_FORMAT_VERSION, ClusterVersion.LATEST));
     }
     var state = new StoreState(file.storageId());
     state.recoveredFormatVersion = version;
+    state.clusterVersion = Math.max(version, ClusterVersion.OLDEST);
     state.clusterId = header.getLong();
     state.streamNumber = header.getLong();
     state.nextFileNumber = header.getLong();

@@ -60,6 +60,7 @@ final class CheckpointJob {
     }
     this.checkpoint =
         new Checkpoint(
+            state.clusterVersion,
             state.clusterId,
             state.streamNumber,
             state.nextFileNumber,

@@ -165,6 +165,19 @@ public final class SharedFileStore implements NodeStore {
   }
 
   @Override
+  public int getClusterVersion() {
+    return state.clusterVersion;
+  }
+
+  @Override
+  public void raiseClusterVersion(int version) {
+    if (version > state.clusterVersion) {
+      state.clusterVersion = version;
+      checkpoints.requestCheckpoint(Priority.NOW);
+    }
+  }
+
+  @Override
   public void confirmNodeId() {
     if (state.nodeId.isEmpty()) {
       state.nodeId = nodeId;

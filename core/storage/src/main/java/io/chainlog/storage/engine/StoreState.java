@@ -1,5 +1,6 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.storage.dedup.ClientIndex;
 import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.HintIndex;
@@ -46,7 +47,12 @@ final class StoreState {
   final Set<StoreFile> obsoleteDataFiles = new LinkedHashSet<>();
 
   /** The format version of the checkpoint that recovery read. */
-  int recoveredFormatVersion = Checkpoint.FORMAT_VERSION;
+  int recoveredFormatVersion = ClusterVersion.OLDEST;
+
+  /**
+   * The format version of the next checkpoint. It rises only with the committed cluster version.
+   */
+  int clusterVersion = ClusterVersion.OLDEST;
 
   /** The storage ids of the files that the directory held when this store was created. */
   final Set<Long> abandonedStorageIds = new TreeSet<>();
