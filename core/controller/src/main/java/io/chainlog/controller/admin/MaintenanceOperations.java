@@ -138,7 +138,7 @@ public final class MaintenanceOperations {
       if (Collections.disjoint(stoppedIds, view.replicas().keySet())) {
         continue;
       }
-      List<NodeView> others =
+      List<ReplicaView> others =
           new ChainHealth(view)
               .getWorkingMembers().stream()
                   .filter(
@@ -147,21 +147,23 @@ public final class MaintenanceOperations {
                               && member.node().isUsable()
                               && view.isServing(member)
                               && member.hasAllEntries())
-                  .map(ReplicaView::node)
                   .toList();
-      List<String> grantedIds = listIds(others.stream().filter(NodeView::isInMaintenance).toList());
-      int remainingCount = others.size() - grantedIds.size();
+      List<String> grantedIds =
+          listIds(
+              others.stream().map(ReplicaView::node).filter(NodeView::isInMaintenance).toList());
+      List<ReplicaView> remaining =
+          others.stream().filter(member -> !member.node().isInMaintenance()).toList();
       if (!view.log().isActive()) {
         reasons.add(
             "Log %s has no active epoch.%s"
                 .formatted(view.log().formatName(), formatDiagnosis(view)));
       } else if (stopped.stream().anyMatch(node -> NodeOperations.isNeeded(view, node))
-          && remainingCount < view.topic().minChainLength()) {
+          && !view.isQuorum(remaining)) {
         reasons.add(
             "Log %s would have %d serving members, and min_chain_length is %d.%s"
                 .formatted(
                     view.log().formatName(),
-                    remainingCount,
+                    remaining.size(),
                     view.topic().minChainLength(),
                     grantedIds.isEmpty()
                         ? formatDiagnosis(view)

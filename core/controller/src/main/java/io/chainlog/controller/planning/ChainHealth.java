@@ -99,12 +99,15 @@ public final class ChainHealth {
     return new RemovalPlan(RemovalPriority.NONE, "");
   }
 
-  /** Returns the number of working members that need not leave at once. */
+  /** Returns the working members that need not leave at once. */
+  List<ReplicaView> listWritableMembers() {
+    return workingMembers.stream()
+        .filter(member -> getRemovalPriority(member) != RemovalPriority.IMMEDIATE)
+        .toList();
+  }
+
   public int countWritableMembers() {
-    return (int)
-        workingMembers.stream()
-            .filter(member -> getRemovalPriority(member) != RemovalPriority.IMMEDIATE)
-            .count();
+    return listWritableMembers().size();
   }
 
   /** Returns how many members should join. Replacements make a chain at most one member longer. */
@@ -118,7 +121,7 @@ public final class ChainHealth {
 
   /** Returns whether too few members are left to commit. */
   public boolean isBelowMinimum() {
-    return countWritableMembers() < view.topic().minChainLength();
+    return !view.isQuorum(listWritableMembers());
   }
 
   /** Returns whether {@code candidate} would have much less to copy than a present member. */

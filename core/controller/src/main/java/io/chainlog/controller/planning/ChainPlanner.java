@@ -105,7 +105,7 @@ final class ChainPlanner {
       removeMembers();
     }
     List<ChainMember> next = listMembers();
-    if (members.size() < view.topic().minChainLength()) {
+    if (!view.isQuorum(members)) {
       if (view.isHead(head)) {
         return null;
       }
@@ -241,7 +241,7 @@ final class ChainPlanner {
             case NONE -> false;
             case AFTER_REPLACEMENT -> isReplaced(member);
             case IMMEDIATE ->
-                members.size() > view.topic().minChainLength()
+                view.isQuorum(listOthers(member, _ -> true))
                     && !(isNeededForReads(member) && countMembers(this::isNeededForReads) == 1);
           };
       if (canLeave) {
@@ -301,12 +301,11 @@ final class ChainPlanner {
 
   /** Returns whether the log could not commit without it, once the members in maintenance stop. */
   private boolean isNeededForMaintenance(ReplicaView leaving) {
-    long grantCount = countMembers(member -> member.node().isInMaintenance());
-    return grantCount > 0
+    return countMembers(member -> member.node().isInMaintenance()) > 0
         && !leaving.node().isInMaintenance()
         && leaving.node().isLive()
         && leaving.hasAllEntries()
-        && members.size() - grantCount <= view.topic().minChainLength();
+        && !view.isQuorum(listOthers(leaving, member -> !member.node().isInMaintenance()));
   }
 
   private int countRequiredCopies(ReplicaView leaving) {
@@ -326,6 +325,13 @@ final class ChainPlanner {
 
   private long countMembers(Predicate<ReplicaView> condition) {
     return members.stream().filter(condition).count();
+  }
+
+  private List<ReplicaView> listOthers(ReplicaView excluded, Predicate<ReplicaView> condition) {
+    return members.stream()
+        .filter(member -> !member.isSameNode(excluded))
+        .filter(condition)
+        .toList();
   }
 
   private void moveToFront(ReplicaView head) {

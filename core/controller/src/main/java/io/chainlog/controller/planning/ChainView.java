@@ -11,6 +11,7 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.controller.state.CopyTarget;
 import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -141,6 +142,11 @@ public record ChainView(
                 .filter(member -> member.hasAllEntries() && !member.isDiverged())
                 .count()
             >= topic.chainLength();
+  }
+
+  /** Returns whether an epoch of {@code members} may commit. */
+  public boolean isQuorum(Collection<ReplicaView> members) {
+    return members.size() >= topic.minChainLength();
   }
 
   /** Returns whether the head or the reference, which learners follow, is up. */

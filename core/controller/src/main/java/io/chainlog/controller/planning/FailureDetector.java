@@ -127,8 +127,9 @@ public final class FailureDetector {
   private Severity getRequiredSeverity(ReplicaView member, long delayMs) {
     List<ReplicaView> others =
         remaining.stream().filter(other -> !other.isSameNode(member)).toList();
-    int learnerCount = Admission.listLearners(view, others, Severity.STALLED).size();
-    if (!view.isBusy() || others.size() + learnerCount < view.topic().minChainLength()) {
+    var nextMembers = new ArrayList<>(others);
+    nextMembers.addAll(Admission.listLearners(view, others, Severity.STALLED));
+    if (!view.isBusy() || !view.isQuorum(nextMembers)) {
       return Severity.FAILED;
     }
     if (view.isHead(member)) {

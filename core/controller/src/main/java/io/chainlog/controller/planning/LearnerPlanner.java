@@ -179,12 +179,11 @@ final class LearnerPlanner {
     var peers = new ArrayList<NodeView>();
     learners.forEach(learner -> peers.add(learner.node()));
     health.getRetainedMembers().forEach(member -> peers.add(member.node()));
-    long joiningCount =
-        learners.stream()
-            .filter(learner -> canFillVacancy(learner) && !view.isStalledLearner(learner))
-            .count();
-    boolean isRequiredToCommit =
-        health.countWritableMembers() + joiningCount < view.topic().minChainLength();
+    var nextMembers = new ArrayList<>(health.listWritableMembers());
+    learners.stream()
+        .filter(learner -> canFillVacancy(learner) && !view.isStalledLearner(learner))
+        .forEach(nextMembers::add);
+    boolean isRequiredToCommit = !view.isQuorum(nextMembers);
     boolean allowsSpare = isRequiredToCommit || (isSpareDue() && hasUnreservedVacancy(learners));
     boolean allowsIdleNode =
         !view.log().isFenced()

@@ -192,18 +192,20 @@ public final class RecoveryPlanner {
     if (head == null || awaitsAnotherHead(head)) {
       return null;
     }
+    var replicas = new ArrayList<>(List.of(head));
+    reporters.stream()
+        .filter(replica -> !replica.isSameNode(head) && canJoin(replica))
+        .limit(view.topic().chainLength() - 1L)
+        .forEach(replicas::add);
+    if (!view.isQuorum(replicas)) {
+      return null;
+    }
     var members = new ArrayList<ChainMember>();
     members.add(
         hasDeduplicationState(head)
             ? new ChainMember(head.getIdentity(), ChainMember.State.SERVING)
             : createMember(head));
-    reporters.stream()
-        .filter(replica -> !replica.getId().equals(head.getId()) && canJoin(replica))
-        .limit(view.topic().chainLength() - 1L)
-        .forEach(replica -> members.add(createMember(replica)));
-    if (members.size() < view.topic().minChainLength()) {
-      return null;
-    }
+    replicas.stream().skip(1).forEach(replica -> members.add(createMember(replica)));
     String reason =
         "%s is at epoch %d, offset %d, the highest position in the reports of %s"
             .formatted(
