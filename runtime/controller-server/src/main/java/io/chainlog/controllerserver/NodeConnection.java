@@ -12,6 +12,7 @@ import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.cluster.control.PollDeltas;
 import io.chainlog.controller.session.PollConnection;
 import io.chainlog.controller.session.PollResponder;
+import io.chainlog.linux.BootClock;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.transport.FrameDecoder;
 import io.chainlog.transport.security.CredentialClock;
@@ -139,7 +140,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
       return false;
     }
     answeredSequence.set(poll.sequence());
-    responder.answerPoll(poll, TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    responder.answerPoll(poll, TimeUnit.NANOSECONDS.toMillis(BootClock.getNanos()));
     return true;
   }
 

@@ -1,5 +1,6 @@
 package io.chainlog.transport;
 
+import io.chainlog.linux.BootClock;
 import io.chainlog.protocol.Scheduler;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Executor;
@@ -21,7 +22,7 @@ public final class EventLoopScheduler implements Scheduler, Executor {
 
   @Override
   public long getMonotonicNanos() {
-    return System.nanoTime();
+    return BootClock.getNanos();
   }
 
   @Override

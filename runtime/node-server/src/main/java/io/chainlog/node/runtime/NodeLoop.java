@@ -1,5 +1,6 @@
 package io.chainlog.node.runtime;
 
+import io.chainlog.linux.BootClock;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.protocol.Scheduler;
 import io.netty.channel.EventLoop;
@@ -120,7 +121,7 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
 
   @Override
   public long getMonotonicNanos() {
-    return System.nanoTime();
+    return BootClock.getNanos();
   }
 
   @Override

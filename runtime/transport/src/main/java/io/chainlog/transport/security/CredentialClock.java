@@ -1,5 +1,6 @@
 package io.chainlog.transport.security;
 
+import io.chainlog.linux.BootClock;
 import java.security.cert.CertificateException;
 import java.time.Instant;
 import java.util.OptionalLong;
@@ -60,6 +61,6 @@ public final class CredentialClock {
   }
 
   private static long readMonotonicMs() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    return TimeUnit.NANOSECONDS.toMillis(BootClock.getNanos());
   }
 }
