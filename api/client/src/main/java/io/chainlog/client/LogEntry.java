@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable committed entry. It refers to the batch it arrived in, and keeps that in memory. */
@@ -29,6 +30,14 @@ public final class LogEntry {
   /** Returns the head's time of the append, in milliseconds since 1970. */
   public long getTimestampMs() {
     return batch.getTimestampMs();
+  }
+
+  /** Returns the time that the producer gave the event, in milliseconds since 1970. */
+  public OptionalLong getProducerTimestampMs() {
+    long timestampMs = EntryFormat.getProducerTimestampMs(batch.getBytes(), entryIndex);
+    return timestampMs == EntryExtension.NO_TIMESTAMP
+        ? OptionalLong.empty()
+        : OptionalLong.of(timestampMs);
   }
 
   /** Returns the epoch that the log's chain had at the append. */

@@ -49,6 +49,16 @@ public record NewEntry(
   }
 
   /**
+   * Sets the time of the event, in milliseconds since 1970. A retry with another value is the same
+   * append, and the log keeps the first. Retention and searches use the head's time instead.
+   */
+  public NewEntry withProducerTimestampMs(long producerTimestampMs) {
+    Arguments.checkNonNegative("producerTimestampMs", producerTimestampMs);
+    return new NewEntry(
+        destination, payload, requestId, extension.withProducerTimestampMs(producerTimestampMs));
+  }
+
+  /**
    * Marks the request id as generated, for a tool that uses {@link AutomaticRequestIds} itself. The
    * append is then refused if another producer has used the id, even with an equal payload.
    */

@@ -114,6 +114,13 @@ public final class EntryFormat {
     return getLongField(buffer, index, ExtensionFormat.PRODUCER_ID);
   }
 
+  /** Returns {@link EntryExtension#producerTimestampMs} without an allocation. */
+  public static long getProducerTimestampMs(byte[] buffer, int index) {
+    return hasExtension(buffer, index)
+        ? ExtensionFormat.getProducerTimestampMs(buffer, getPayloadLimit(buffer, index))
+        : EntryExtension.NO_TIMESTAMP;
+  }
+
   /** Returns a copy of {@code entry} with a request id that {@code producerId} has chosen. */
   public static byte[] copyWithAutomaticId(byte[] entry, long requestId, long producerId) {
     EntryExtension extension = decodeExtension(entry, 0).withProducerId(producerId);
@@ -160,7 +167,8 @@ public final class EntryFormat {
    * Client id, request id and payload must be equal. Key, headers and the null flag count if both
    * entries have an extension, because an older client may have sent one without. A retry with a
    * producer id matches only that producer's entry; a retry without one is the application's
-   * explicit repetition.
+   * explicit repetition. The producer timestamp never counts, because many producers read their
+   * clock again for a retry.
    */
   public static boolean isSameEntry(byte[] stored, int storedIndex, byte[] retry, int retryIndex) {
     int storedLimit = getPayloadLimit(stored, storedIndex);

@@ -34,6 +34,12 @@ final class ExtensionFormat {
   static final int NULL_VALUE = 3;
   static final int PRODUCER_ID = 4;
 
+  /**
+   * A head of cluster version 3 stores any value with this tag, so an invalid one is ignored
+   * instead of making its batch malformed.
+   */
+  private static final int PRODUCER_TIMESTAMP = 5;
+
   private static final int FIELD_PREFIX_BYTES = 3;
   private static final int NAME_PREFIX_BYTES = 3;
 
@@ -58,7 +64,7 @@ final class ExtensionFormat {
     }
     fieldBytes += extension.hasNullValue() ? FIELD_PREFIX_BYTES : 0;
     fieldBytes += extension.producerId() != 0 ? FIELD_PREFIX_BYTES + Long.BYTES : 0;
-
+    fieldBytes += extension.hasProducerTimestamp() ? FIELD_PREFIX_BYTES + Long.BYTES : 0;
     return fieldBytes == 0 ? 0 : HEADER_BYTES + (int) fieldBytes;
   }
 
@@ -83,6 +89,9 @@ final class ExtensionFormat {
     if (extension.producerId() != 0) {
       beginField(output, PRODUCER_ID, Long.BYTES).putLong(extension.producerId());
     }
+    if (extension.hasProducerTimestamp()) {
+      beginField(output, PRODUCER_TIMESTAMP, Long.BYTES).putLong(extension.producerTimestampMs());
+    }
     output.putShort(index, (short) (output.position() - index - HEADER_BYTES));
     BigEndian.putInt(buffer, index + 2, computeChecksum(buffer, index));
   }
@@ -103,7 +112,16 @@ final class ExtensionFormat {
         key,
         headers,
         findField(buffer, index, NULL_VALUE) >= 0,
-        getLongField(buffer, index, PRODUCER_ID));
+        getLongField(buffer, index, PRODUCER_ID),
+        getProducerTimestampMs(buffer, index));
+  }
+
+  static long getProducerTimestampMs(byte[] buffer, int index) {
+    int field = findField(buffer, index, PRODUCER_TIMESTAMP);
+    return field < 0 || getUnsignedShort(buffer, field + 1) != Long.BYTES
+        ? EntryExtension.NO_TIMESTAMP
+        : Math.max(
+            EntryExtension.NO_TIMESTAMP, BigEndian.getLong(buffer, field + FIELD_PREFIX_BYTES));
   }
 
   static int getLength(byte[] buffer, int index) {

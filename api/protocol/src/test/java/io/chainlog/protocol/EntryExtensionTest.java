@@ -73,6 +73,38 @@ class EntryExtensionTest {
   }
 
   @Test
+  void acceptsARetryWithAnotherProducerTimestamp() {
+    for (EntryExtension extension : List.of(EMPTY, KEYED, KEYED.withProducerId(1))) {
+      EntryExtension timestamped = extension.withProducerTimestampMs(5);
+
+      assertThat(isRetry(timestamped, extension.withProducerTimestampMs(6))).isTrue();
+      assertThat(isRetry(timestamped, extension)).isTrue();
+      assertThat(isRetry(extension, timestamped)).isTrue();
+    }
+  }
+
+  @Test
+  void keepsTheProducerTimestampWithAnAutomaticRequestId() {
+    byte[] entry = encodeEntry(EMPTY.withProducerTimestampMs(0));
+
+    assertThat(EntryFormat.getProducerTimestampMs(EntryFormat.copyWithAutomaticId(entry, 42, 2), 0))
+        .isZero();
+  }
+
+  @Test
+  void ignoresAnInvalidProducerTimestamp() {
+    byte[] negative = encodeEntry(EMPTY.withProducerTimestampMs(5));
+    negative[negative.length - Long.BYTES] = -128;
+    byte[] truncated = encodeEntry(EMPTY.withKey(new byte[1]));
+    truncated[truncated.length - 4] = 5;
+
+    for (byte[] entry : List.of(negative, truncated)) {
+      assertThat(EntryFormat.isWellFormed(entry, 0, entry.length)).isTrue();
+      assertThat(EntryFormat.decodeExtension(entry, 0)).isEqualTo(EMPTY);
+    }
+  }
+
+  @Test
   void ignoresUnknownTags() {
     byte[] entry = encodeEntry(KEYED.withProducerId(1));
     entry[entry.length - 11] = 99;

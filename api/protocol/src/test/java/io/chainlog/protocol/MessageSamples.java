@@ -120,7 +120,8 @@ final class MessageSamples {
             .limit(random.nextInt(3))
             .toList(),
         random.nextBoolean(),
-        random.nextInt(2) * random.nextLong());
+        random.nextInt(2) * random.nextLong(),
+        random.nextBoolean() ? EntryExtension.NO_TIMESTAMP : random.nextLong() >>> 1);
   }
 
   private byte @Nullable [] createOptionalBytes() {
