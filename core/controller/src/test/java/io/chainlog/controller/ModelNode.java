@@ -66,6 +66,7 @@ final class ModelNode implements PollConnection {
   String hostLabel = "";
   long directoryFingerprint = 1;
   String rack = "";
+  String site = "";
   boolean running;
   boolean paused;
   boolean stopping;
@@ -388,7 +389,7 @@ final class ModelNode implements PollConnection {
                     comparedHolders)));
     var descriptor =
         new NodeDescriptor(
-            identity, host + ":1", host + ":2", "", hostLabel, rack, "", directoryFingerprint);
+            identity, host + ":1", host + ":2", "", hostLabel, rack, "", directoryFingerprint, "");
     return new Poll(
         clusterId,
         descriptor,
@@ -408,6 +409,7 @@ final class ModelNode implements PollConnection {
         catalogRequested ? catalog : null,
         warmingUp,
         failsCatalogWrites ? 0 : tableVersion,
-        clockSteady);
+        clockSteady,
+        site);
   }
 }

@@ -2,6 +2,7 @@ package io.chainlog.cluster;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.chainlog.cluster.wire.SinceVersion;
 
 /**
  * A node's identity, advertised addresses ({@code host:port}) and placement labels. An absent label
@@ -18,7 +19,8 @@ public record NodeDescriptor(
     String host,
     String rack,
     @JsonProperty(defaultValue = "\"\"") String kafkaAddress,
-    @JsonProperty(defaultValue = "0") long directoryFingerprint) {
+    @JsonProperty(defaultValue = "0") long directoryFingerprint,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) String site) {
   @JsonCreator
   public NodeDescriptor {}
 
@@ -29,7 +31,20 @@ public record NodeDescriptor(
       String httpAddress,
       String host,
       String rack) {
-    this(identity, clientAddress, peerAddress, httpAddress, host, rack, "", 0);
+    this(identity, clientAddress, peerAddress, httpAddress, host, rack, "", 0, "");
+  }
+
+  public NodeDescriptor withSite(String value) {
+    return new NodeDescriptor(
+        identity,
+        clientAddress,
+        peerAddress,
+        httpAddress,
+        host,
+        rack,
+        kafkaAddress,
+        directoryFingerprint,
+        value);
   }
 
   public boolean sharesAddress(NodeDescriptor other) {

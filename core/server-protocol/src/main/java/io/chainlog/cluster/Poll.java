@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param syncedTableVersion the highest table version whose catalog this process has synced, or 0
  * @param clockSteady whether its wall clock has kept pace with a time that several hosts
  *     established
+ * @param site the node's label. It is not part of {@code node}, because a new process does not know
+ *     whether the cluster version has sites.
  */
 public record Poll(
     long clusterId,
@@ -43,7 +45,8 @@ public record Poll(
     CatalogRecord.@Nullable Stored catalog,
     boolean warmingUp,
     long syncedTableVersion,
-    boolean clockSteady) {
+    boolean clockSteady,
+    String site) {
   /** The part of {@code freeDiskBytes} that a node keeps for appends in flight and compaction. */
   public static final long RESERVED_DISK_BYTES = 1L << 30;
 
@@ -67,7 +70,8 @@ public record Poll(
         catalog,
         warmingUp,
         syncedTableVersion,
-        clockSteady);
+        clockSteady,
+        site);
   }
 
   public Poll omitReplicas(IntPredicate isOmittedLogId) {

@@ -158,7 +158,8 @@ class ControllerServerTest {
                   null,
                   false,
                   0,
-                  false)));
+                  false,
+                  "")));
       while (true) {
         var reply = (ControlMessage.PollResponse) client.receiveMessage();
         var accepted = (PollReply.Accepted) reply.reply();

@@ -53,7 +53,8 @@ final class NodeDriver implements NodeEnvironment {
             config.host(),
             config.rack(),
             config.kafka() == null ? "" : config.kafka().address().advertised().toString(),
-            directoryFingerprint);
+            directoryFingerprint,
+            config.site());
     core =
         new NodeCore(
             descriptor, config.controllerAddresses(), store, catalogFile, runtime.coreLoop(), this);

@@ -105,7 +105,8 @@ class CrashDetectionTest {
               null,
               false,
               0,
-              false);
+              false,
+              "");
       cluster.controller.getPolls().put("peer", poll);
       cluster.controller.publishChain(List.of("head", "peer"));
       while (sockets.size() < 3) {

@@ -97,6 +97,7 @@ final class TestCluster implements AutoCloseable {
             controller.reserveAddress(),
             "",
             "",
+            "",
             security.getConfig(),
             maxPayloadBytes,
             1,

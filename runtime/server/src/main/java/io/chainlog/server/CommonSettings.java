@@ -1,5 +1,6 @@
 package io.chainlog.server;
 
+import io.chainlog.cluster.SiteLabels;
 import io.chainlog.transport.security.SecurityConfig;
 import java.nio.file.Path;
 
@@ -8,6 +9,8 @@ final class CommonSettings {
   static final Setting ID = new Setting("id", "ID", "Name in the cluster. Required.");
   static final Setting DATA_DIRECTORY =
       new Setting("data-dir", "DIR", "Data directory, created if absent. Required.");
+  static final Setting SITE =
+      new Setting("site", "LABEL", "Zone or data center, in lower case. Default: none");
   static final Setting SECURITY_DIRECTORY =
       new Setting(
           "security-dir",
@@ -23,6 +26,10 @@ final class CommonSettings {
           "Save a few seconds of CPU at startup. The first failover is slower.");
 
   private CommonSettings() {}
+
+  static String readSite(Settings settings) {
+    return settings.findValue(SITE, SiteLabels::checkLabel).orElse("");
+  }
 
   static SecurityConfig createSecurityConfig(Settings settings) {
     return new SecurityConfig(

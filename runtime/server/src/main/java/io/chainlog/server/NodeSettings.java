@@ -110,6 +110,7 @@ public final class NodeSettings {
             ADVERTISED_HTTP_ADDRESS,
             HOST,
             RACK,
+            CommonSettings.SITE,
             SECURITY_DIRECTORY,
             INSECURE,
             CommonSettings.SKIP_WARM_UP,
@@ -145,6 +146,7 @@ public final class NodeSettings {
             .orElse(null),
         settings.findValue(HOST, text -> text).orElse(peerAddress.advertised().host()),
         settings.findValue(RACK, text -> text).orElse(""),
+        CommonSettings.readSite(settings),
         security,
         settings
             .findValue(MAX_PAYLOAD, NodeSettings::parsePayloadLimit)

@@ -93,6 +93,20 @@ public record NodeRecord(
         List.copyOf(lost));
   }
 
+  public NodeRecord withSite(String site) {
+    return new NodeRecord(
+        descriptor.withSite(site),
+        draining,
+        presence,
+        retiredIncarnations,
+        addressUnverified,
+        maintenance,
+        joining,
+        removedStorageIds,
+        abandonedEpoch,
+        lostStorageIds);
+  }
+
   public NodeRecord withDraining(boolean value) {
     return new NodeRecord(
         descriptor,
@@ -210,7 +224,13 @@ public record NodeRecord(
   NodeDescriptor getPublishedDescriptor() {
     return addressUnverified
         ? new NodeDescriptor(
-            getIdentity(), "", descriptor.peerAddress(), "", descriptor.host(), descriptor.rack())
+                getIdentity(),
+                "",
+                descriptor.peerAddress(),
+                "",
+                descriptor.host(),
+                descriptor.rack())
+            .withSite(descriptor.site())
         : descriptor;
   }
 

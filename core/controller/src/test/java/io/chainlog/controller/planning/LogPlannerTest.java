@@ -363,7 +363,8 @@ class LogPlannerTest {
             null,
             false,
             0,
-            false);
+            false,
+            "");
     var node =
         new NodeView(
             NodeRecord.createNode(descriptor).withDraining(condition == Condition.DRAINING),

@@ -353,7 +353,7 @@ public final class NodeCore {
   private Poll createPoll(long sequence) {
     return new Poll(
         store.getClusterId(),
-        descriptor,
+        descriptor.withSite(""),
         sequence,
         getTable().getVersion(),
         stopping,
@@ -370,7 +370,8 @@ public final class NodeCore {
         catalogRequested ? catalogKeeper.findCatalog() : null,
         warmingUp,
         catalogKeeper.getSyncedTableVersion(),
-        getClock().isWallClockSteady());
+        getClock().isWallClockSteady(),
+        descriptor.site());
   }
 
   private void recordSync() {

@@ -68,7 +68,8 @@ public final class SyntheticNode {
         null,
         false,
         tableVersion,
-        false);
+        false,
+        "");
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */

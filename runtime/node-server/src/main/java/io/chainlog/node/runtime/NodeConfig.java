@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param httpAddress null turns off the HTTP API
  * @param host a placement label, or empty
  * @param rack a placement label, or empty
+ * @param site the site label, or empty
  * @param clientThreadCount the number of event loops for client sockets
  * @param copyDeadline the time within which a copy should finish, even if that delays appends
  * @param roundInterval the time between two polls of the client sockets under load
@@ -39,6 +40,7 @@ public record NodeConfig(
     @Nullable ListenAddress httpAddress,
     String host,
     String rack,
+    String site,
     SecurityConfig security,
     int maxPayloadBytes,
     int clientThreadCount,

@@ -87,6 +87,7 @@ final class WarmUpCluster implements AutoCloseable {
             /* httpAddress= */ null,
             /* host= */ "",
             /* rack= */ "",
+            /* site= */ "",
             securityConfig,
             NodeConfig.DEFAULT_MAX_PAYLOAD_BYTES,
             /* clientThreadCount= */ 1,

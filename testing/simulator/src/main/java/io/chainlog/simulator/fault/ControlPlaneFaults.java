@@ -123,7 +123,8 @@ final class ControlPlaneFaults {
             null,
             false,
             0,
-            false);
+            false,
+            "");
     cluster
         .getConsensus()
         .getLeader()
