@@ -47,7 +47,13 @@ public record Catalog(
   /**
    * The log resumed at {@code resumePosition} in {@code epoch}, without later entries and {@code
    * ranges}.
+   *
+   * @param gapEndOffset the end of the offsets whose request ids were given up too, or 0
    */
   public record AcceptedLoss(
-      int logId, long epoch, LogPosition resumePosition, List<OffsetRange> ranges) {}
+      int logId,
+      long epoch,
+      LogPosition resumePosition,
+      List<OffsetRange> ranges,
+      @SinceVersion(ClusterVersion.RELEASE_1_2) long gapEndOffset) {}
 }

@@ -2,8 +2,10 @@ package io.chainlog.cluster;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.chainlog.cluster.wire.SinceVersion;
 import io.chainlog.protocol.KeyHashType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A named, fixed-size set of logs.
@@ -13,6 +15,7 @@ import java.util.List;
  * @param retentionBytes the size to which each log is trimmed, or 0 for no limit
  * @param retentionMs the age after which entries are trimmed, or 0 for no limit
  * @param ageLimitSuspended whether {@code retentionMs} is ignored until an operator sets it again
+ * @param reservation null before cluster version 4, when a head may assign any offset
  */
 public record TopicDescriptor(
     String name,
@@ -23,7 +26,8 @@ public record TopicDescriptor(
     long retentionBytes,
     long retentionMs,
     @JsonProperty(defaultValue = "false") boolean ageLimitSuspended,
-    @JsonProperty(defaultValue = "\"CRC32C\"") KeyHashType keyHash) {
+    @JsonProperty(defaultValue = "\"CRC32C\"") KeyHashType keyHash,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable OffsetReservation reservation) {
   @JsonCreator
   public TopicDescriptor {}
 
@@ -44,7 +48,8 @@ public record TopicDescriptor(
         retentionBytes,
         retentionMs,
         false,
-        KeyHashType.CRC32C);
+        KeyHashType.CRC32C,
+        null);
   }
 
   /** Returns an id below 2^53, which JSON parsers that use doubles read exactly. */
@@ -62,7 +67,8 @@ public record TopicDescriptor(
         retentionBytes,
         retentionMs,
         ageLimitSuspended,
-        keyHash);
+        keyHash,
+        reservation);
   }
 
   public TopicDescriptor withChainLength(int length, int minLength) {
@@ -75,7 +81,8 @@ public record TopicDescriptor(
         retentionBytes,
         retentionMs,
         ageLimitSuspended,
-        keyHash);
+        keyHash,
+        reservation);
   }
 
   public TopicDescriptor withKeyHash(KeyHashType value) {
@@ -88,12 +95,41 @@ public record TopicDescriptor(
         retentionBytes,
         retentionMs,
         ageLimitSuspended,
-        value);
+        value,
+        reservation);
   }
 
   public TopicDescriptor withRetention(long bytes, long ageMs) {
     return new TopicDescriptor(
-        name, topicId, logIds, chainLength, minChainLength, bytes, ageMs, false, keyHash);
+        name,
+        topicId,
+        logIds,
+        chainLength,
+        minChainLength,
+        bytes,
+        ageMs,
+        false,
+        keyHash,
+        reservation);
+  }
+
+  public TopicDescriptor withReservation(@Nullable OffsetReservation value) {
+    return new TopicDescriptor(
+        name,
+        topicId,
+        logIds,
+        chainLength,
+        minChainLength,
+        retentionBytes,
+        retentionMs,
+        ageLimitSuspended,
+        keyHash,
+        value);
+  }
+
+  /** Returns the offset at which each log starts, above those of deleted topics of this name. */
+  public long getFirstOffset() {
+    return reservation == null ? 0 : reservation.firstOffset();
   }
 
   public boolean hasActiveAgeLimit() {
@@ -110,6 +146,7 @@ public record TopicDescriptor(
         retentionBytes,
         retentionMs,
         true,
-        keyHash);
+        keyHash,
+        reservation);
   }
 }

@@ -245,7 +245,9 @@ public final class Adoption {
       }
       losses.removeIf(
           other -> other.epoch() == loss.epoch() && other.ranges().equals(loss.ranges()));
-      losses.add(new DataLoss(loss.epoch(), loss.resumePosition(), loss.ranges(), List.of()));
+      losses.add(
+          new DataLoss(
+              loss.epoch(), loss.resumePosition(), loss.ranges(), List.of(), loss.gapEndOffset()));
     }
     var witnesses = new LinkedHashMap<>(reports.getOrDefault(logId, Map.of()));
     // A recovery ignores the report of a diverged replica, so it must not wait for one.
@@ -279,7 +281,8 @@ public final class Adoption {
             lastEpoch + 1,
             UNDECIDED_POSITION,
             List.of(),
-            witnesses.keySet().stream().map(NodeIdentity::incarnation).toList()));
+            witnesses.keySet().stream().map(NodeIdentity::incarnation).toList(),
+            0));
     witnesses.values().stream()
         .max(Comparator.comparing(ReplicaReport::durablePosition))
         .ifPresent(longest -> editor.raiseTrimOffset(longest.startOffset()));
@@ -330,7 +333,11 @@ public final class Adoption {
                 loss ->
                     isUndecided(loss)
                         ? new DataLoss(
-                            loss.epoch(), position, loss.ranges(), loss.witnessIncarnations())
+                            loss.epoch(),
+                            position,
+                            loss.ranges(),
+                            loss.witnessIncarnations(),
+                            loss.gapEndOffset())
                         : loss)
             .toList();
     return new Change.PutLog(log.editLog().setDataLosses(losses).buildLog(), change.cause());

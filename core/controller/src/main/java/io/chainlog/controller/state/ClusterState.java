@@ -330,7 +330,11 @@ public final class ClusterState {
                     loss ->
                         losses.add(
                             new Catalog.AcceptedLoss(
-                                logId, loss.epoch(), loss.resumePosition(), loss.ranges()))));
+                                logId,
+                                loss.epoch(),
+                                loss.resumePosition(),
+                                loss.ranges(),
+                                loss.gapEndOffset()))));
     return new Catalog(
         settings.restore().topicGeneration(),
         getNextLogId(),

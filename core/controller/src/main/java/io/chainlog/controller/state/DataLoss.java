@@ -1,11 +1,13 @@
 package io.chainlog.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
 
 /**
@@ -15,12 +17,15 @@ import java.util.List;
  * @param ranges the offsets inside the log that were given up; they are never assigned again
  * @param witnessIncarnations the processes whose reports an adoption used. What they sync after a
  *     report never committed.
+ * @param gapEndOffset the end of the offsets whose request ids were given up too, or 0. A head
+ *     whose log is shorter appends a gap up to it.
  */
 public record DataLoss(
     long epoch,
     LogPosition resumePosition,
     @JsonProperty(defaultValue = "[]") List<OffsetRange> ranges,
-    @JsonProperty(defaultValue = "[]") List<Long> witnessIncarnations) {
+    @JsonProperty(defaultValue = "[]") List<Long> witnessIncarnations,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) long gapEndOffset) {
   /** Returns whether a replica outside the chain holds entries that were given up. */
   public boolean hasDiscarded(NodeIdentity holder, ReplicaReport report) {
     return hasDiscarded(holder, report, /* isNeeded= */ false);

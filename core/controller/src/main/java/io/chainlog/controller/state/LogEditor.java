@@ -117,7 +117,7 @@ public final class LogEditor {
     copyTargets.clear();
     epochs.clear();
     epochs.add(new EpochRecord(epoch, List.of(reference.identity())));
-    dataLosses.add(new DataLoss(epoch, endPosition, List.of(), List.of()));
+    dataLosses.add(new DataLoss(epoch, endPosition, List.of(), List.of(), 0));
     List<OffsetRange> retainedOffsets = OffsetRanges.createRanges(0, position.offset());
     lostRanges = OffsetRanges.intersectRanges(lostRanges, retainedOffsets);
     acceptedLosses = OffsetRanges.intersectRanges(acceptedLosses, retainedOffsets);
@@ -185,7 +185,7 @@ public final class LogEditor {
    */
   public LogEditor acceptLostRanges(List<OffsetRange> ranges, List<OffsetRange> idRanges) {
     if (!ranges.isEmpty()) {
-      dataLosses.add(new DataLoss(epoch, new LogPosition(epoch, 0), ranges, List.of()));
+      dataLosses.add(new DataLoss(epoch, new LogPosition(epoch, 0), ranges, List.of(), 0));
     }
     lostRanges = OffsetRanges.mergeRanges(lostRanges, OffsetRanges.mergeRanges(ranges, idRanges));
     return addAcceptedLosses(ranges);
