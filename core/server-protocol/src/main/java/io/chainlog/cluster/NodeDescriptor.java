@@ -47,6 +47,13 @@ public record NodeDescriptor(
         value);
   }
 
+  /** Rack labels may repeat in different sites. */
+  public boolean sharesRack(NodeDescriptor other) {
+    return !rack.isEmpty()
+        && rack.equals(other.rack)
+        && (site.isEmpty() || other.site.isEmpty() || site.equals(other.site));
+  }
+
   public boolean sharesAddress(NodeDescriptor other) {
     return peerAddress.equals(other.peerAddress) || clientAddress.equals(other.clientAddress);
   }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param retentionMs the age after which entries are trimmed, or 0 for no limit
  * @param ageLimitSuspended whether {@code retentionMs} is ignored until an operator sets it again
  * @param reservation null before cluster version 4, when a head may assign any offset
+ * @param minSites the fewest sites that a running epoch spans; 0 until an operator or the default
+ *     sets it
  */
 public record TopicDescriptor(
     String name,
@@ -27,7 +29,8 @@ public record TopicDescriptor(
     long retentionMs,
     @JsonProperty(defaultValue = "false") boolean ageLimitSuspended,
     @JsonProperty(defaultValue = "\"CRC32C\"") KeyHashType keyHash,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable OffsetReservation reservation) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable OffsetReservation reservation,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) int minSites) {
   @JsonCreator
   public TopicDescriptor {}
 
@@ -49,7 +52,8 @@ public record TopicDescriptor(
         retentionMs,
         false,
         KeyHashType.CRC32C,
-        null);
+        null,
+        0);
   }
 
   /** Returns an id below 2^53, which JSON parsers that use doubles read exactly. */
@@ -68,7 +72,8 @@ public record TopicDescriptor(
         retentionMs,
         ageLimitSuspended,
         keyHash,
-        reservation);
+        reservation,
+        minSites);
   }
 
   public TopicDescriptor withChainLength(int length, int minLength) {
@@ -82,7 +87,23 @@ public record TopicDescriptor(
         retentionMs,
         ageLimitSuspended,
         keyHash,
-        reservation);
+        reservation,
+        minSites);
+  }
+
+  public TopicDescriptor withMinSites(int value) {
+    return new TopicDescriptor(
+        name,
+        topicId,
+        logIds,
+        chainLength,
+        minChainLength,
+        retentionBytes,
+        retentionMs,
+        ageLimitSuspended,
+        keyHash,
+        reservation,
+        value);
   }
 
   public TopicDescriptor withKeyHash(KeyHashType value) {
@@ -96,7 +117,8 @@ public record TopicDescriptor(
         retentionMs,
         ageLimitSuspended,
         value,
-        reservation);
+        reservation,
+        minSites);
   }
 
   public TopicDescriptor withRetention(long bytes, long ageMs) {
@@ -110,7 +132,8 @@ public record TopicDescriptor(
         ageMs,
         false,
         keyHash,
-        reservation);
+        reservation,
+        minSites);
   }
 
   public TopicDescriptor withReservation(@Nullable OffsetReservation value) {
@@ -124,7 +147,8 @@ public record TopicDescriptor(
         retentionMs,
         ageLimitSuspended,
         keyHash,
-        value);
+        value,
+        minSites);
   }
 
   /** Returns the offset at which each log starts, above those of deleted topics of this name. */
@@ -147,6 +171,7 @@ public record TopicDescriptor(
         retentionMs,
         true,
         keyHash,
-        reservation);
+        reservation,
+        minSites);
   }
 }
