@@ -23,6 +23,7 @@ RESPONSE_TIMEOUT_S = 8.0
 ResponseHandler = Callable[[Response], None]
 
 _PROTOCOL_VERSION = 2
+_PROTOCOL_OPTIONS = 0x7
 
 
 class Connection:
@@ -93,7 +94,8 @@ class Connection:
     async def _exchange_frames(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        hello = struct.pack(">i", _PROTOCOL_VERSION) + encode_string(self._security.credential)
+        hello = struct.pack(">HH", _PROTOCOL_OPTIONS, _PROTOCOL_VERSION)
+        hello += encode_string(self._security.credential)
         writer.write(encode_frame(RequestType.HELLO, 0, hello))
         while True:
             length = int.from_bytes(await reader.readexactly(4))

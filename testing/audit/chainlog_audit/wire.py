@@ -140,9 +140,13 @@ def _decode_batch(data: bytes) -> Batch:
         raise ProtocolError(f"wrong checksum or version in the batch at offset {first_offset}")
     entries = []
     for _ in range(entry_count):
-        payload_length, checksum, request_id, id_length = decoder.read_integers(">iIqB")
+        length_field, checksum, request_id, id_length = decoder.read_integers(">IIqB")
+        has_extension, payload_length = divmod(length_field, 1 << 24)
         client_id = decoder.read_bytes(id_length).decode()
         payload = decoder.read_bytes(payload_length)
+        if has_extension:
+            extension_length, _ = decoder.read_integers(">HI")
+            decoder.read_bytes(extension_length)
         if checksum != compute_crc32c(payload):
             raise ProtocolError(f"wrong payload checksum for {client_id} request {request_id}")
         entries.append(create_entry(client_id, request_id, payload))
@@ -164,6 +168,7 @@ def decode_response(frame: bytes) -> tuple[int, Response]:
         case 67:
             response.text = decoder.read_string()
             response.routes = [decoder.read_route() for _ in range(decoder.read_count())]
+            decoder.read_integers(">Bq")
         case 69:
             response = Response(ACKNOWLEDGED, decoder.read_integers(">qq"))
         case 70:

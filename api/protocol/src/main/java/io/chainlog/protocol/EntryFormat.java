@@ -186,14 +186,6 @@ public final class EntryFormat {
     return ExtensionFormat.hasSameContent(stored, storedLimit, retry, retryLimit);
   }
 
-  /** Copies an entry without its extension, and returns the length of the copy. */
-  static int copyWithoutExtension(byte[] source, int sourceIndex, byte[] target, int targetIndex) {
-    int length = getPayloadLimit(source, sourceIndex) - sourceIndex;
-    System.arraycopy(source, sourceIndex, target, targetIndex, length);
-    target[targetIndex] = 0;
-    return length;
-  }
-
   private static long getLongField(byte[] buffer, int index, int tag) {
     return hasExtension(buffer, index)
         ? ExtensionFormat.getLongField(buffer, getPayloadLimit(buffer, index), tag)

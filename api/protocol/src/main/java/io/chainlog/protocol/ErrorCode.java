@@ -1,7 +1,5 @@
 package io.chainlog.protocol;
 
-import org.jspecify.annotations.Nullable;
-
 /** Why a node refused a request. A refused attempt changed nothing. */
 public enum ErrorCode {
   MALFORMED_FRAME(1, false),
@@ -22,17 +20,13 @@ public enum ErrorCode {
   OFFSET_TRIMMED(12, false),
   INVALID_ARGUMENT(13, false),
   /** A stored position belongs to a history that the log no longer has. */
-  HISTORY_CHANGED(14, OFFSET_OUT_OF_RANGE),
+  HISTORY_CHANGED(14, false),
   /** A save would undo a change of the checkpoint that the application has not loaded. */
-  STALE_CHECKPOINT(15, INVALID_ARGUMENT),
+  STALE_CHECKPOINT(15, false),
   /** An operator gave up the entry, because it had no intact copy. The message names the range. */
-  OFFSET_LOST(30, OFFSET_OUT_OF_RANGE),
-  /**
-   * The log cannot tell whether it once held this request id. The fallback is the only code for
-   * which every released disk queue keeps the event and continues: after the others it concludes
-   * that the event was stored, sends it under a new id, or retries without end.
-   */
-  REQUEST_UNDECIDABLE(31, PAYLOAD_TOO_LARGE),
+  OFFSET_LOST(30, false),
+  /** The log cannot tell whether it once held this request id. */
+  REQUEST_UNDECIDABLE(31, false),
   /** The node is not the head. The response carries the route that the node knows. */
   NOT_HEAD(20, true),
   /** The node cannot answer reads of this log. The response carries the route that it knows. */
@@ -48,29 +42,21 @@ public enum ErrorCode {
 
   private final int wireValue;
   private final boolean retryable;
-  private final @Nullable ErrorCode fallback;
 
-  /** A code of release 1.0.0. */
   ErrorCode(int wireValue, boolean retryable) {
     this.wireValue = wireValue;
     this.retryable = retryable;
-    this.fallback = null;
   }
 
-  /** A later code. A connection without its option receives {@code fallback} instead. */
-  ErrorCode(int wireValue, ErrorCode fallback) {
-    this.wireValue = wireValue;
-    this.retryable = fallback.retryable;
-    this.fallback = fallback;
-  }
-
-  /** Returns this code as a connection with {@code options} receives it. */
+  /**
+   * Returns this code as a connection with {@code options} receives it. After {@link
+   * #PAYLOAD_TOO_LARGE} an earlier disk queue keeps the event and continues; after other codes it
+   * concludes that the event was stored, sends it under a new id, or retries without end.
+   */
   public ErrorCode convertCode(ProtocolOptions options) {
-    boolean isKnown =
-        this == REQUEST_UNDECIDABLE
-            ? options.hasUndecidableRequests()
-            : options.hasExtendedResponses();
-    return fallback == null || isKnown ? this : fallback;
+    return this == REQUEST_UNDECIDABLE && !options.hasUndecidableRequests()
+        ? PAYLOAD_TOO_LARGE
+        : this;
   }
 
   public int getWireValue() {

@@ -7,7 +7,7 @@ import java.util.zip.CRC32C;
 
 /** A topic's mapping from a key to a log. All writers of a topic must use the same one. */
 public enum KeyHashType {
-  /** See {@link KeyHash}. It is the only one that clients of release 1.0.0 know. */
+  /** See {@link KeyHash}. */
   CRC32C(0),
   /** The default of Kafka's Java client. */
   MURMUR2(1),

@@ -127,36 +127,6 @@ public final class RecordBatch {
     return bytes.length;
   }
 
-  /** Returns the size of {@link #convertBatch}'s result. */
-  public int getByteCount(ProtocolOptions options) {
-    if (options.hasEntryExtensions()) {
-      return bytes.length;
-    }
-    int byteCount = HEADER_BYTES;
-    for (int index = HEADER_BYTES;
-        index < bytes.length;
-        index += EntryFormat.getEntryLength(bytes, index)) {
-      byteCount += EntryFormat.getPayloadLimit(bytes, index) - index;
-    }
-    return byteCount;
-  }
-
-  /** Returns this batch as a connection with {@code options} receives it. */
-  public RecordBatch convertBatch(ProtocolOptions options) {
-    int byteCount = getByteCount(options);
-    if (byteCount == bytes.length) {
-      return this;
-    }
-    var converted = new byte[byteCount];
-    int convertedIndex = HEADER_BYTES;
-    for (int index = HEADER_BYTES;
-        index < bytes.length;
-        index += EntryFormat.getEntryLength(bytes, index)) {
-      convertedIndex += EntryFormat.copyWithoutExtension(bytes, index, converted, convertedIndex);
-    }
-    return sealBatch(converted, entryCount, getEpoch(), firstOffset, getTimestampMs());
-  }
-
   public int getEntryCount() {
     return entryCount;
   }

@@ -15,9 +15,9 @@ public sealed interface Request {
   /** The first request on a connection, answered by {@link Response.Welcome}. */
   record Hello(int correlationId, int protocolVersion, String credential, ProtocolOptions options)
       implements Request {
-    /** Requests no options, like the client of release 1.0.0. */
+    /** Requests all options. */
     public Hello(int correlationId, int protocolVersion, String credential) {
-      this(correlationId, protocolVersion, credential, ProtocolOptions.NONE);
+      this(correlationId, protocolVersion, credential, ProtocolOptions.ALL);
     }
   }
 

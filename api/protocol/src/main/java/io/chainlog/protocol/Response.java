@@ -22,7 +22,7 @@ public sealed interface Response {
   /**
    * The routes of a topic, by log index.
    *
-   * @param topicId distinguishes topics that have had the same name; 0 without extended responses
+   * @param topicId distinguishes topics that have had the same name
    */
   record Topic(
       int correlationId, String name, List<LogRoute> logs, KeyHashType keyHash, long topicId)

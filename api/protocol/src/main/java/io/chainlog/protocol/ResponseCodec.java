@@ -46,10 +46,7 @@ public final class ResponseCodec {
     encodeResponse(response, ProtocolOptions.ALL, output);
   }
 
-  /**
-   * Appends one whole frame for a connection with {@code options}. A field that release 1.0.0 lacks
-   * goes at the end of its frame, and only if {@link ProtocolOptions#hasExtendedResponses}.
-   */
+  /** Appends one whole frame for a connection with {@code options}. */
   public static void encodeResponse(Response response, ProtocolOptions options, ByteBuf output) {
     int frameIndex = output.writerIndex();
     int correlationId = response.correlationId();
@@ -59,7 +56,7 @@ public final class ResponseCodec {
       beginFrame(output, ENTRIES, correlationId)
           .writeLong(entries.latestOffset())
           .writeInt(entries.batches().size());
-      entries.batches().forEach(batch -> output.writeBytes(batch.convertBatch(options).getBytes()));
+      entries.batches().forEach(batch -> output.writeBytes(batch.getBytes()));
     } else if (response instanceof Response.Welcome welcome) {
       beginFrame(output, WELCOME, correlationId).writeLong(welcome.clusterId());
       writeString(output, welcome.nodeId());
@@ -72,9 +69,7 @@ public final class ResponseCodec {
       writeString(beginFrame(output, TOPIC, correlationId), topic.name());
       output.writeInt(topic.logs().size());
       topic.logs().forEach(route -> writeRoute(output, route));
-      if (options.hasExtendedResponses()) {
-        output.writeByte(topic.keyHash().getWireValue()).writeLong(topic.topicId());
-      }
+      output.writeByte(topic.keyHash().getWireValue()).writeLong(topic.topicId());
     } else if (response instanceof Response.Route route) {
       writeRoute(beginFrame(output, ROUTE, correlationId), route.route());
     } else if (response instanceof Response.Refused refused) {
@@ -166,9 +161,7 @@ public final class ResponseCodec {
   private static Response.Topic readTopic(int correlationId, ByteBuf frame) {
     String name = readString(frame);
     List<LogRoute> logs = readList(frame, ResponseCodec::readRoute);
-    return frame.isReadable()
-        ? new Response.Topic(correlationId, name, logs, readKeyHash(frame), frame.readLong())
-        : new Response.Topic(correlationId, name, logs);
+    return new Response.Topic(correlationId, name, logs, readKeyHash(frame), frame.readLong());
   }
 
   private static KeyHashType readKeyHash(ByteBuf frame) {

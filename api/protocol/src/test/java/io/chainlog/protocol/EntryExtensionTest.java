@@ -119,23 +119,6 @@ class EntryExtensionTest {
         .hasMessageContaining("encodedBytes=64001");
   }
 
-  @Test
-  void removesExtensionsForAConnectionWithoutOptions() {
-    RecordBatch stored = createBatch(encodeEntry(KEYED), encodeEntry(EMPTY));
-    RecordBatch expected = createBatch(encodeEntry(EMPTY), encodeEntry(EMPTY));
-
-    assertThat(stored.convertBatch(ProtocolOptions.NONE)).isEqualTo(expected);
-    assertThat(stored.getByteCount(ProtocolOptions.NONE)).isEqualTo(expected.getByteCount());
-    assertThat(stored.convertBatch(ProtocolOptions.ALL)).isSameAs(stored);
-  }
-
-  private static RecordBatch createBatch(byte[] first, byte[] second) {
-    var bytes = new byte[RecordBatch.HEADER_BYTES + first.length + second.length];
-    System.arraycopy(first, 0, bytes, RecordBatch.HEADER_BYTES, first.length);
-    System.arraycopy(second, 0, bytes, bytes.length - second.length, second.length);
-    return RecordBatch.sealBatch(bytes, 2, 1, 10, 5);
-  }
-
   private static boolean isValidEntry(byte[] entry) {
     return EntryFormat.isWellFormed(entry, 0, entry.length)
         && EntryFormat.getEntryLength(entry, 0) == entry.length

@@ -14,7 +14,6 @@ final class ErrorCodeTest {
 
     assertThat(code.convertCode(ProtocolOptions.ALL)).isEqualTo(code);
     assertThat(code.convertCode(EXTENDED)).isEqualTo(ErrorCode.PAYLOAD_TOO_LARGE);
-    assertThat(code.convertCode(ProtocolOptions.NONE)).isEqualTo(ErrorCode.PAYLOAD_TOO_LARGE);
     assertThat(ErrorCode.OFFSET_LOST.convertCode(EXTENDED)).isEqualTo(ErrorCode.OFFSET_LOST);
   }
 }

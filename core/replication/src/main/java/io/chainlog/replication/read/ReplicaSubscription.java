@@ -195,7 +195,7 @@ final class ReplicaSubscription {
   private void sendBatches(List<RecordBatch> batches) {
     // The reader returns credit for the bytes that it receives, which may lack the extensions.
     for (RecordBatch batch : batches) {
-      creditBytes -= batch.getByteCount(connection.getProtocolOptions());
+      creditBytes -= batch.getByteCount();
     }
     nextOffset = batches.getLast().getEndOffset();
     lastSendNanos = services.scheduler().getMonotonicNanos();

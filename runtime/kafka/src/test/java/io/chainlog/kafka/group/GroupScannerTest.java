@@ -8,7 +8,6 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.protocol.ErrorCode;
-import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.Response;
 import io.chainlog.protocol.ResponseCodec;
 import io.netty.buffer.ByteBuf;
@@ -63,8 +62,7 @@ class GroupScannerTest {
     while (!server.isClosed()) {
       try (Socket socket = server.accept()) {
         ByteBuf frame = Unpooled.buffer();
-        ResponseCodec.encodeResponse(
-            new Response.Refused(0, refusalCode, "refused", null), ProtocolOptions.NONE, frame);
+        ResponseCodec.encodeResponse(new Response.Refused(0, refusalCode, "refused", null), frame);
         frame.readBytes(socket.getOutputStream(), frame.readableBytes());
         socket.getInputStream().readAllBytes();
       } catch (IOException _) {

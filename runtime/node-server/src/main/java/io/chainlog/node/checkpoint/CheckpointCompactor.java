@@ -135,8 +135,6 @@ public final class CheckpointCompactor implements AutoCloseable {
               copier.copyCurrentValues(offset, Math.min(endOffset, offset + ENTRIES_PER_STEP)));
       copiedEnd = extendPosition(client, log, copiedEnd);
     }
-    // A client of release 1.0.0 does not repeat a load whose entry is trimmed between its queries.
-    Thread.sleep(INTERVAL);
     awaitResult(client.checkPosition(log, copiedEnd));
     sendAdminRequest(
         client,

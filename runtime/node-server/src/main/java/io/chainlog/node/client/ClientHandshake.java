@@ -100,12 +100,12 @@ final class ClientHandshake extends ByteToMessageDecoder {
       refuseConnection(
           context,
           ErrorCode.UNSUPPORTED_VERSION,
-          "protocolVersion=%d with options=%#x, expected %d with a subset of %#x"
+          "protocolVersion=%d with options=%#x, expected %d with at least %#x; use a client of release 1.1.0 or later"
               .formatted(
                   hello.protocolVersion(),
                   hello.options().bits(),
                   FrameFormat.PROTOCOL_VERSION,
-                  ProtocolOptions.ALL.bits()));
+                  ProtocolOptions.REQUIRED.bits()));
       return;
     }
     SecurityContext security = runtime.sockets().getSecurity();
@@ -134,8 +134,7 @@ final class ClientHandshake extends ByteToMessageDecoder {
     runtime.refusals().recordEvent(code);
     finishHandshake();
     ByteBuf frame = context.alloc().directBuffer();
-    ResponseCodec.encodeResponse(
-        new Response.Refused(0, code, message, null), ProtocolOptions.NONE, frame);
+    ResponseCodec.encodeResponse(new Response.Refused(0, code, message, null), frame);
     var _ = context.writeAndFlush(frame);
     var _ = context.close();
   }

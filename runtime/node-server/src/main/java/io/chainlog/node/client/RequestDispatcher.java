@@ -5,7 +5,6 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.node.control.AdminRelay;
 import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
-import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.protocol.TopicNames;
@@ -64,15 +63,6 @@ final class RequestDispatcher {
         return;
       }
       TopicDescriptor topic = core.getTable().findTopicOfLog(logId);
-      if (topic != null
-          && topic.keyHash() != KeyHashType.CRC32C
-          && !client.getProtocolOptions().hasExtendedResponses()) {
-        refuser.sendRefusal(
-            ErrorCode.UNSUPPORTED_VERSION,
-            "topic=%s has keyHash=%s, which this client cannot follow"
-                .formatted(topic.name(), topic.keyHash()));
-        return;
-      }
       if (topic != null && topic.name().equals(TopicNames.CHECKPOINTS)) {
         append.setViolation(findCheckpointViolation(append, topic));
       } else if (topic != null) {
