@@ -27,11 +27,17 @@ public final class DiskQueue implements Closeable {
   private final QueueSender sender;
 
   private final RefusedEvents refusedEvents;
+  private final DamageReports damageReports;
 
   /** Guarded by itself, so that request ids increase in the order of the journal. */
   private final RequestIdBlock requestIds = new RequestIdBlock(new SecureRandom());
 
-  private DiskQueue(EventJournal journal, QueueSender sender, RefusedEvents refusedEvents) {
+  private DiskQueue(
+      EventJournal journal,
+      QueueSender sender,
+      RefusedEvents refusedEvents,
+      DamageReports damageReports) {
+    this.damageReports = damageReports;
     this.refusedEvents = refusedEvents;
     this.journal = journal;
     this.sender = sender;
@@ -43,7 +49,8 @@ public final class DiskQueue implements Closeable {
    * @param maxBytes the limit of unacknowledged events on disk
    * @param listener receives each final result on the queue's thread, in order within each log,
    *     possibly again after a restart. An event that cannot be appended, such as an oversized one,
-   *     is kept; see {@link #listUndeliverableEvents}.
+   *     is kept; see {@link #listUndeliverableEvents}. Each element of {@link #listDamage} is
+   *     reported as {@code UNKNOWN} with {@code CHECKSUM_MISMATCH} and the request id -1.
    * @throws IOException if the directory is in use or belongs to another client id
    */
   public static DiskQueue open(
@@ -66,21 +73,27 @@ public final class DiskQueue implements Closeable {
                 .build(),
             clientId);
     QueueDirectory files = null;
+    SegmentManifest manifest = null;
     try {
       var reserve = new QueueReserve(directory, maxBytes);
       files = QueueDirectory.openDirectory(directory, clientId);
-      var bindings = new TopicBindings(directory, reserve, !files.listSegmentBases().isEmpty());
-      var undeliverable = new UndeliverableStore(directory, reserve);
-      // A random start keeps a record inside a payload from passing for one of this queue.
-      var journal =
-          new EventJournal(
-              files, reserve, undeliverable, maxBytes, new SecureRandom().nextLong(1L << 62));
+      var damageReports = new DamageReports(files);
+      manifest = files.openManifest(damageReports);
+      SegmentRecovery.recoverSegments(files, manifest, damageReports);
+      var bindings =
+          new TopicBindings(directory, reserve, !manifest.getByteCountsByBase().isEmpty());
+      var undeliverable = new UndeliverableStore(directory, reserve, damageReports);
+      var journal = new EventJournal(files, manifest, reserve, undeliverable, maxBytes);
       var refusedEvents = new RefusedEvents(journal, undeliverable);
-      var sender = new QueueSender(journal, refusedEvents, bindings, client, listener);
+      var sender =
+          new QueueSender(journal, refusedEvents, bindings, damageReports, client, listener);
       sender.startThread();
-      return new DiskQueue(journal, sender, refusedEvents);
+      return new DiskQueue(journal, sender, refusedEvents, damageReports);
     } catch (IOException | RuntimeException e) {
       client.closeImmediately();
+      if (manifest != null) {
+        manifest.close();
+      }
       if (files != null) {
         files.close();
       }
@@ -112,10 +125,28 @@ public final class DiskQueue implements Closeable {
   /**
    * Returns the events that the queue has given up, which are in its subdirectory {@code
    * undeliverable}. One that did not fit there stays in its segment, and after a restart is listed
-   * once the queue has read that segment.
+   * once the queue has read that segment. One whose files are damaged moves to {@link #listDamage}.
    */
   public List<UndeliverableEvent> listUndeliverableEvents() throws IOException {
-    return refusedEvents.listEvents();
+    try {
+      return refusedEvents.listEvents();
+    } finally {
+      sender.signalChange();
+    }
+  }
+
+  /**
+   * Returns the damage that has been found and not dismissed, by this process or an earlier one.
+   * The queue checks each event when it reads it for sending or listing.
+   */
+  public List<QueueDamage> listDamage() {
+    return damageReports.listReports();
+  }
+
+  /** Records that the application has handled {@code damage}. The damaged bytes stay on disk. */
+  public void dismissDamage(QueueDamage damage) throws IOException {
+    sender.checkRunning();
+    damageReports.dismissReport(damage.id());
   }
 
   /** Moves an undeliverable event to the end of the queue, and returns its request id. */
@@ -149,10 +180,16 @@ public final class DiskQueue implements Closeable {
    * Returns whether every event enqueued before this call got its final result within {@code
    * timeout}.
    *
+   * @throws QueueDamageException after that wait, unless {@link #listDamage} is empty
    * @throws IOException if the queue is closed, or its disk still fails at the timeout
    */
   public boolean waitUntilSent(Duration timeout) throws IOException, InterruptedException {
-    return sender.waitForPosition(journal.getEndPosition(), timeout);
+    boolean isSent = sender.waitForPosition(journal.getEndPosition(), timeout);
+    List<QueueDamage> reports = listDamage();
+    if (!reports.isEmpty()) {
+      throw new QueueDamageException(reports);
+    }
+    return isSent;
   }
 
   /** Stops sending. Unacknowledged events stay on disk for the next {@link #open}. */

@@ -2,18 +2,18 @@ package io.chainlog.client.queue;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.NewEntry;
+import io.chainlog.client.queue.SegmentContent.DamageHandler;
 import io.chainlog.platform.DiskOperation;
 import io.chainlog.platform.DurableFiles;
 import io.chainlog.protocol.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
-import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +26,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +37,10 @@ import org.slf4j.LoggerFactory;
  * sync.
  *
  * <p>The position of a complete record is never used again: each start writes to a new segment
- * after the last byte of the previous one, torn or not, and the newest segment is never deleted or
- * rewritten.
+ * after the last record of the previous one, and the newest segment is never deleted or rewritten.
+ *
+ * <p>An append is confirmed once its record and then its count in the {@link SegmentManifest} are
+ * synced. With one sync for both, a corrupt last record could not be told from a torn one.
  *
  * <p>Events of different logs finish in any order. While one log is unavailable no segment finishes
  * completely, so older segments are compacted: rewritten without their finished events.
@@ -57,14 +58,12 @@ final class EventJournal implements Closeable {
     }
   }
 
-  interface DamageHandler {
-    void handleBytes(long position, byte[] bytes) throws IOException;
-  }
-
   private record RecordLocation(int byteIndex, int checksum) {}
 
   private static final class Segment {
+    /** The confirmed bytes. A damaged file can have fewer or more. */
     long byteCount;
+
     long finishedBytes;
 
     Segment(long byteCount) {
@@ -81,6 +80,7 @@ final class EventJournal implements Closeable {
   }
 
   private final QueueDirectory directory;
+  private final SegmentManifest manifest;
   private final QueueReserve reserve;
   private final UndeliverableStore undeliverable;
   private final long maxBytes;
@@ -98,7 +98,6 @@ final class EventJournal implements Closeable {
   private final AtomicLong pendingBytes = new AtomicLong();
   private final Set<Long> repeatedPositions = ConcurrentHashMap.newKeySet();
   private final Object appendLock = new Object();
-  private FileOutputStream activeSegment;
   private boolean hasWriteFailed;
   private volatile boolean isClosed;
 
@@ -108,48 +107,49 @@ final class EventJournal implements Closeable {
   /** Saves a search of all segments after each result. */
   private boolean mayHaveFinishedSegment;
 
-  /** Compaction may have removed positions before this one. Later ones are missing only if lost. */
-  private long compactedPosition;
-
   /** Everything before it is synced. */
   private volatile long endPosition;
 
   /** Everything before it is acknowledged or saved as undeliverable. */
   private volatile long finishedPosition;
 
-  /** Takes ownership of {@code directory}. An empty one starts at {@code initialPosition}. */
+  /**
+   * Takes ownership of {@code directory} and of its recovered {@code manifest}. An empty journal
+   * starts at a random position, so a record inside a payload cannot pass for one of this queue.
+   */
   EventJournal(
       QueueDirectory directory,
+      SegmentManifest manifest,
       QueueReserve reserve,
       UndeliverableStore undeliverable,
-      long maxBytes,
-      long initialPosition)
+      long maxBytes)
       throws IOException {
     this.directory = directory;
+    this.manifest = manifest;
     this.reserve = reserve;
     this.undeliverable = undeliverable;
     this.maxBytes = maxBytes;
-    for (long base : directory.listSegmentBases()) {
-      long byteCount = Files.size(directory.getSegmentPath(base));
-      segments.put(base, new Segment(byteCount));
-      pendingBytes.addAndGet(byteCount);
-    }
+    manifest
+        .getByteCountsByBase()
+        .forEach(
+            (base, byteCount) -> {
+              segments.put(base, new Segment(byteCount));
+              pendingBytes.addAndGet(byteCount);
+            });
     long progress = directory.readProgress();
-    long startPosition = initialPosition;
-    if (!segments.isEmpty()) {
-      // The previous process may have died between a write and its sync.
-      directory.openSegment(segments.lastKey()).close();
-      startPosition = segments.lastKey() + getSegment(segments.lastKey()).byteCount;
-    }
+    long startPosition =
+        segments.isEmpty()
+            ? new SecureRandom().nextLong(1L << 62)
+            : segments.lastKey() + getSegment(segments.lastKey()).byteCount;
     openPosition = Math.max(startPosition, progress);
     endPosition = openPosition;
-    reserve.runWrite(() -> directory.openSegment(getOpenPosition()).close());
-    activeSegment = directory.openSegment(openPosition);
+    reserve.runWrite(() -> directory.syncSegment(getOpenPosition()));
     segments.put(openPosition, new Segment(0));
-    compactedPosition = directory.readCompactedPosition();
+    manifest.setByteCount(openPosition, 0);
+    tryWriteManifest();
     recordProgress(Math.max(progress, segments.firstKey()));
     // The sender keeps damaged bytes when it reads them, and can retry that on a full disk.
-    for (QueuedEvent event : readChunk(finishedPosition, (position, bytes) -> {}).events()) {
+    for (QueuedEvent event : readChunk(finishedPosition, range -> {}).events()) {
       if (event.position() < finishedPosition) {
         finishEvent(event);
       }
@@ -183,6 +183,7 @@ final class EventJournal implements Closeable {
   /** Returns once the event is synced. {@code isRepeated} says that its request id is not new. */
   void appendEvent(NewEntry entry, boolean isRepeated) throws IOException {
     synchronized (appendLock) {
+      checkOpen();
       if (hasWriteFailed) {
         throw new IOException("queue directory=" + directory + " must be reopened after a failure");
       }
@@ -206,13 +207,15 @@ final class EventJournal implements Closeable {
     // After a failed write or sync the file's content is unknown, so nothing may follow it.
     hasWriteFailed = true;
     long segmentBytes = position - segments.lastKey();
-    if (segmentBytes > 0 && segmentBytes + record.length > SEGMENT_BYTES) {
-      activeSegment.close();
-      activeSegment = directory.openSegment(position);
-      segments.put(position, new Segment(0));
+    if (segmentBytes == 0
+        || segmentBytes + record.length > SEGMENT_BYTES
+        || directory.getSegmentBytes(segments.lastKey()) != segmentBytes) {
+      startSegment(position);
     }
-    writeRecord(record, position);
-    activeSegment.getFD().sync();
+    long base = segments.lastKey();
+    directory.appendRecord(base, position - base, record);
+    manifest.setByteCount(base, position - base + record.length);
+    manifest.writeChanges();
     hasWriteFailed = false;
     getSegment(position).byteCount += record.length;
     pendingBytes.addAndGet(record.length);
@@ -222,43 +225,20 @@ final class EventJournal implements Closeable {
     endPosition = position + record.length;
   }
 
-  /**
-   * Removes a partial record, which would be kept as damage and take the disk's free space for
-   * ever.
-   */
-  private void writeRecord(byte[] record, long position) throws IOException {
-    try {
-      activeSegment.write(record);
-    } catch (IOException failure) {
-      long base = segments.lastKey();
-      try (var file = new RandomAccessFile(directory.getSegmentPath(base).toFile(), "rw")) {
-        file.setLength(position - base);
-      } catch (IOException truncationFailure) {
-        failure.addSuppressed(truncationFailure);
-      }
-      throw failure;
-    }
+  /** Lists the segment before its first write, because all bytes of an unlisted one count. */
+  private void startSegment(long base) throws IOException {
+    directory.syncSegment(base);
+    manifest.setByteCount(base, 0);
+    manifest.writeChanges();
+    segments.putIfAbsent(base, new Segment(0));
   }
 
   /** Reads the synced events of one segment, from {@code position} or earlier to its end. */
   synchronized Chunk readChunk(long position, DamageHandler damageHandler) throws IOException {
-    long syncedPosition = endPosition;
-    long base = findBase(position);
-    Long nextBase = segments.higherKey(position);
-    // Only in the newest segment does a position determine the byte index.
-    long chunkStart = nextBase == null ? position : base;
-    long chunkEnd = nextBase == null ? syncedPosition : nextBase;
-    byte[] bytes = directory.readSegment(base, chunkStart - base, chunkEnd - base);
-    if (chunkStart + bytes.length < chunkEnd && chunkEnd > compactedPosition) {
-      LOGGER.error(
-          "queue directory={} has lost positions {}..{}",
-          directory,
-          chunkStart + bytes.length,
-          chunkEnd);
-    }
+    SegmentContent content = readContent(position);
     var events = new ArrayList<QueuedEvent>();
-    decodeEvents(bytes, chunkStart, chunkEnd, damageHandler, (event, index) -> events.add(event));
-    return new Chunk(chunkStart, chunkEnd, events);
+    content.decodeEvents(skipFinishedRanges(damageHandler), (event, index) -> events.add(event));
+    return new Chunk(content.startPosition(), content.endPosition(), events);
   }
 
   /** Returns the unsaved refusals of the segment at {@code base}, which may have been deleted. */
@@ -281,9 +261,7 @@ final class EventJournal implements Closeable {
    * the second only saves the event again.
    */
   synchronized void markEvent(QueuedEvent event, ResultMark mark) throws IOException {
-    if (isClosed) {
-      throw new IOException("queue directory=" + directory + " is closed");
-    }
+    checkOpen();
     long base = findBase(event.position());
     if (!recordLocations.containsKey(event.position())) {
       recordLocations.clear();
@@ -408,27 +386,17 @@ final class EventJournal implements Closeable {
       return false;
     }
     long base = selectedBase.get();
-    long nextBase = Objects.requireNonNull(segments.higherKey(base));
-    byte[] bytes = directory.readSegment(base, 0, nextBase - base);
+    SegmentContent content = readContent(base);
     var retained = new ByteArrayOutputStream();
-    decodeEvents(
-        bytes,
-        base,
-        nextBase,
-        undeliverable::saveDamagedBytes,
+    content.decodeEvents(
+        skipFinishedRanges(undeliverable::saveDamagedRange),
         (event, index) -> {
           if (!isFinished.test(event)) {
-            retained.write(bytes, index, event.byteCount());
+            retained.write(content.bytes(), index, event.byteCount());
           }
         });
-    try {
-      raiseCompactedPosition(nextBase);
-    } catch (IOException e) {
-      // It is repeated below, because the replacement may be the only way to free space for it.
-    }
     replaceSegment(base, retained.toByteArray());
     finishedPosition = Math.max(getFinishedPosition(), segments.firstKey());
-    raiseCompactedPosition(nextBase);
     return true;
   }
 
@@ -437,7 +405,7 @@ final class EventJournal implements Closeable {
     isClosed = true;
     synchronized (appendLock) {
       try (directory) {
-        activeSegment.close();
+        manifest.close();
       }
     }
   }
@@ -450,26 +418,45 @@ final class EventJournal implements Closeable {
     return Objects.requireNonNull(segments.floorEntry(position)).getValue();
   }
 
-  private void visitRecords(long base, BiConsumer<QueuedEvent, RecordLocation> visitor)
-      throws IOException {
-    long limitPosition = endPosition;
-    byte[] bytes = directory.readSegment(base, 0, limitPosition - base);
-    decodeEvents(
-        bytes,
-        base,
-        limitPosition,
-        (position, damagedBytes) -> {},
-        (event, index) -> {
-          ByteBuffer record = ByteBuffer.wrap(bytes).slice(index, event.byteCount());
-          visitor.accept(event, new RecordLocation(index, QueuedEvent.computeChecksum(record)));
-        });
+  private void checkOpen() throws IOException {
+    if (isClosed) {
+      throw new IOException("queue directory=" + directory + " is closed");
+    }
   }
 
-  private void raiseCompactedPosition(long position) throws IOException {
-    if (position > compactedPosition) {
-      reserve.runWrite(() -> directory.writeCompactedPosition(position));
-      compactedPosition = position;
-    }
+  /** Reads the confirmed bytes of one segment, from {@code position} or earlier to its end. */
+  private SegmentContent readContent(long position) throws IOException {
+    long syncedPosition = endPosition;
+    long base = findBase(position);
+    Long nextBase = segments.higherKey(position);
+    // Only in the newest segment does a position determine the byte index.
+    long startIndex = nextBase == null ? position - base : 0;
+    long endIndex = nextBase == null ? syncedPosition - base : getSegment(base).byteCount;
+    return new SegmentContent(
+        directory.readSegment(base, startIndex, endIndex),
+        endIndex - startIndex,
+        base + startIndex,
+        nextBase == null ? syncedPosition : nextBase);
+  }
+
+  /** Damage to finished events loses nothing. */
+  private DamageHandler skipFinishedRanges(DamageHandler handler) {
+    return range -> {
+      if (range.endPosition() > finishedPosition) {
+        handler.handleRange(range);
+      }
+    };
+  }
+
+  private void visitRecords(long base, BiConsumer<QueuedEvent, RecordLocation> visitor)
+      throws IOException {
+    SegmentContent content = readContent(base);
+    content.decodeEvents(
+        range -> {},
+        (event, index) -> {
+          ByteBuffer record = ByteBuffer.wrap(content.bytes()).slice(index, event.byteCount());
+          visitor.accept(event, new RecordLocation(index, QueuedEvent.computeChecksum(record)));
+        });
   }
 
   /** Replaces a segment by its unfinished records, or deletes it if there are none. */
@@ -477,52 +464,43 @@ final class EventJournal implements Closeable {
     Segment segment = getSegment(base);
     recordLocations.clear();
     if (records.length == 0) {
-      Files.delete(directory.getSegmentPath(base));
+      manifest.removeSegment(base);
+      // The deletion may be the only way to free space for this write, so it is repeated.
+      tryWriteManifest();
+      Files.deleteIfExists(directory.getSegmentPath(base));
       segments.remove(base);
+      tryWriteManifest();
     } else {
-      reserve.runCopy(() -> DurableFiles.writeFile(directory.getSegmentPath(base), records));
-      segments.put(base, new Segment(records.length));
+      rewriteSegment(base, records);
     }
     unmarkedPositions.remove(base);
     finishedBytes -= segment.finishedBytes;
     pendingBytes.addAndGet(records.length - (segment.byteCount - segment.finishedBytes));
   }
 
-  /**
-   * Passes each valid record and its byte index to {@code visitor}, and all other bytes to {@code
-   * damageHandler}.
-   */
-  private static void decodeEvents(
-      byte[] bytes,
-      long startPosition,
-      long limitPosition,
-      DamageHandler damageHandler,
-      ObjIntConsumer<QueuedEvent> visitor)
-      throws IOException {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    long minPosition = startPosition;
-    int validEnd = 0;
-    int index = 0;
-    while (index < bytes.length) {
-      QueuedEvent event =
-          QueuedEvent.decodeEvent(
-              buffer.slice(index, bytes.length - index),
-              minPosition + index - validEnd,
-              limitPosition);
-      if (event == null) {
-        index++;
-        continue;
+  private void rewriteSegment(long base, byte[] records) throws IOException {
+    Path file = directory.getSegmentPath(base);
+    try {
+      manifest.setByteCount(base, records.length);
+      reserve.runWrite(manifest::writeChanges);
+      reserve.runCopy(() -> DurableFiles.writeFile(file, records));
+    } catch (IOException e) {
+      // If only the directory's sync failed, the file has been replaced.
+      if (directory.getSegmentBytes(base) != records.length) {
+        manifest.setByteCount(base, getSegment(base).byteCount);
+        tryWriteManifest();
+        throw e;
       }
-      if (index > validEnd) {
-        damageHandler.handleBytes(minPosition, Arrays.copyOfRange(bytes, validEnd, index));
-      }
-      visitor.accept(event, index);
-      minPosition = event.getEndPosition();
-      index += event.byteCount();
-      validEnd = index;
     }
-    if (index > validEnd) {
-      damageHandler.handleBytes(minPosition, Arrays.copyOfRange(bytes, validEnd, index));
+    segments.put(base, new Segment(records.length));
+  }
+
+  /** A change that cannot be written now is part of the next write. */
+  private void tryWriteManifest() {
+    try {
+      reserve.runWrite(manifest::writeChanges);
+    } catch (IOException e) {
+      LOGGER.warn("cannot write the manifest of queue directory={}: {}", directory, e.toString());
     }
   }
 }

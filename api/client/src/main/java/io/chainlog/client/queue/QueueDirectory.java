@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -19,9 +20,10 @@ import java.util.stream.Stream;
 
 /** The files of one queue, locked against other processes and bound to one client id. */
 final class QueueDirectory implements Closeable {
+  static final String MANIFEST_FILE_NAME = "manifest";
+
   private static final String SEGMENT_SUFFIX = ".events";
-  private static final int FORMAT_VERSION = 2;
-  private static final String COMPACTED_FILE_NAME = "compacted";
+  private static final int FORMAT_VERSION = 3;
 
   private final Path path;
   private final DirectoryLock lock;
@@ -29,56 +31,136 @@ final class QueueDirectory implements Closeable {
   /** Holds the first unfinished position. */
   private final RandomAccessFile progressFile;
 
-  private QueueDirectory(Path path, DirectoryLock lock, RandomAccessFile progressFile) {
+  private final long contiguousPosition;
+
+  private QueueDirectory(Path path, DirectoryLock lock, String clientId) throws IOException {
     this.lock = lock;
     this.path = path;
-    this.progressFile = progressFile;
+    int formatVersion = readFormatVersion(clientId);
+    contiguousPosition =
+        formatVersion == 1 || formatVersion == 2
+            ? readPosition(path.resolve("compacted"))
+            : Long.MAX_VALUE;
+    if (formatVersion < FORMAT_VERSION) {
+      createFile(MANIFEST_FILE_NAME);
+      writeIdentity(clientId, /* isPresent= */ formatVersion > 0);
+    }
+    progressFile = new RandomAccessFile(path.resolve("progress").toFile(), "rw");
   }
 
   static QueueDirectory openDirectory(Path path, String clientId) throws IOException {
     DurableFiles.createPrivateDirectory(path);
     DirectoryLock lock = DirectoryLock.lockDirectory(path);
     try {
-      checkIdentity(path.resolve("identity"), clientId);
-      return new QueueDirectory(
-          path, lock, new RandomAccessFile(path.resolve("progress").toFile(), "rw"));
+      return new QueueDirectory(path, lock, clientId);
     } catch (IOException e) {
       lock.close();
       throw e;
     }
   }
 
-  List<Long> listSegmentBases() throws IOException {
+  /**
+   * Returns the position after which a directory of format 1 or 2, which had no manifest, has no
+   * gap between its segments unless bytes are lost. For any other it is {@link Long#MAX_VALUE}.
+   */
+  long getContiguousPosition() {
+    return contiguousPosition;
+  }
+
+  SegmentManifest openManifest(DamageReports damageReports) throws IOException {
+    Path manifestPath = path.resolve(MANIFEST_FILE_NAME);
+    if (!DurableFiles.isPresent(manifestPath)) {
+      damageReports.addReport(DamageReports.Kind.MANIFEST, MANIFEST_FILE_NAME);
+      createFile(MANIFEST_FILE_NAME);
+    }
+    var file = new RandomAccessFile(manifestPath.toFile(), "rwd");
+    try {
+      return new SegmentManifest(file);
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  List<String> listFileNames() throws IOException {
     try (Stream<Path> files = Files.list(path)) {
-      return files
-          .map(file -> file.getFileName().toString())
-          .filter(name -> name.matches("[0-9]{19}\\" + SEGMENT_SUFFIX))
-          .map(name -> Long.parseLong(name.replace(SEGMENT_SUFFIX, "")))
-          .toList();
+      return files.map(file -> file.getFileName().toString()).toList();
     } catch (UncheckedIOException e) {
       throw new IOException("cannot list queue directory=" + path, e);
     }
+  }
+
+  /** Creates an empty file durably, or syncs the existing one. */
+  void createFile(String name) throws IOException {
+    try (var file = new FileOutputStream(path.resolve(name).toFile(), true)) {
+      file.getFD().sync();
+    }
+    DurableFiles.syncPath(path);
+  }
+
+  void deleteFile(String name) throws IOException {
+    Files.deleteIfExists(path.resolve(name));
+    DurableFiles.syncPath(path);
+  }
+
+  List<Long> listSegmentBases() throws IOException {
+    return listFileNames().stream()
+        .filter(name -> name.matches("[0-8][0-9]{18}\\" + SEGMENT_SUFFIX))
+        .map(name -> Long.parseLong(name.replace(SEGMENT_SUFFIX, "")))
+        .toList();
   }
 
   Path getSegmentPath(long base) {
     return path.resolve(String.format(Locale.ROOT, "%019d", base) + SEGMENT_SUFFIX);
   }
 
-  /** Creates or syncs a segment durably. Unlike a channel, a stream survives an interrupt. */
-  FileOutputStream openSegment(long base) throws IOException {
-    var segment = new FileOutputStream(getSegmentPath(base).toFile(), true);
+  /** Returns the size of the segment's file, or 0 if it is missing. */
+  long getSegmentBytes(long base) throws IOException {
     try {
-      segment.getFD().sync();
-      DurableFiles.syncPath(path);
-      return segment;
-    } catch (IOException e) {
-      segment.close();
-      throw e;
+      return Files.size(getSegmentPath(base));
+    } catch (NoSuchFileException e) {
+      return 0;
+    }
+  }
+
+  /** Creates the segment if it is missing, and makes it durable. */
+  void syncSegment(long base) throws IOException {
+    createFile(getSegmentPath(base).getFileName().toString());
+  }
+
+  void truncateSegment(long base, long byteCount) throws IOException {
+    try (var file = new RandomAccessFile(getSegmentPath(base).toFile(), "rw")) {
+      file.setLength(byteCount);
+    }
+  }
+
+  /**
+   * Writes and syncs {@code record} at the segment's end. It opens the file by name, because a
+   * descriptor that is kept open would write to a file that has been deleted or replaced.
+   */
+  void appendRecord(long base, long byteIndex, byte[] record) throws IOException {
+    try (var file = new RandomAccessFile(getSegmentPath(base).toFile(), "rw")) {
+      file.seek(byteIndex);
+      try {
+        file.write(record);
+      } catch (IOException failure) {
+        // The partial record would keep the last free space until the queue is opened again.
+        try {
+          file.setLength(byteIndex);
+        } catch (IOException truncationFailure) {
+          failure.addSuppressed(truncationFailure);
+        }
+        throw failure;
+      }
+      file.getFD().sync();
     }
   }
 
   /** Returns the bytes of {@code [startIndex, endIndex)} that the segment has. */
   byte[] readSegment(long base, long startIndex, long endIndex) throws IOException {
+    if (!DurableFiles.isPresent(getSegmentPath(base))) {
+      return new byte[0];
+    }
     try (var file = new RandomAccessFile(getSegmentPath(base).toFile(), "r")) {
       var bytes = new byte[(int) Math.max(0, Math.min(endIndex, file.length()) - startIndex)];
       file.seek(startIndex);
@@ -111,14 +193,6 @@ final class QueueDirectory implements Closeable {
     progressFile.write(encodePosition(position));
   }
 
-  long readCompactedPosition() throws IOException {
-    return readPosition(path.resolve(COMPACTED_FILE_NAME));
-  }
-
-  void writeCompactedPosition(long position) throws IOException {
-    DurableFiles.writeFile(path.resolve(COMPACTED_FILE_NAME), encodePosition(position));
-  }
-
   @Override
   public void close() throws IOException {
     try (lock) {
@@ -146,29 +220,38 @@ final class QueueDirectory implements Closeable {
   }
 
   /**
-   * Under another client id, events that were already delivered would be appended again. Format 1
-   * is raised before the first write, because release 1.0.0 would misread the new records.
+   * Returns 0 for a new directory. Under another client id, events that were already delivered
+   * would be appended again.
    */
-  private static void checkIdentity(Path file, String clientId) throws IOException {
-    String expected = formatIdentity(FORMAT_VERSION, clientId);
-    String actual =
-        DurableFiles.isPresent(file)
-            ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
-            : null;
-    if (actual == null) {
-      DurableFiles.writeFile(file, expected.getBytes(StandardCharsets.UTF_8));
-    } else if (actual.equals(formatIdentity(1, clientId))) {
-      convertIdentity(file, expected.getBytes(StandardCharsets.UTF_8));
-    } else if (!actual.equals(expected)) {
-      throw new IOException("%s holds \"%s\", expected \"%s\"".formatted(file, actual, expected));
+  private int readFormatVersion(String clientId) throws IOException {
+    Path file = path.resolve("identity");
+    if (!DurableFiles.isPresent(file)) {
+      return 0;
     }
+    var actual = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+    for (int version = 1; version <= FORMAT_VERSION; version++) {
+      if (actual.equals(formatIdentity(version, clientId))) {
+        return version;
+      }
+    }
+    throw new IOException(
+        "%s holds \"%s\", expected \"%s\""
+            .formatted(file, actual, formatIdentity(FORMAT_VERSION, clientId)));
   }
 
-  /** Without a free block it overwrites the file. One byte changes, so no write can be torn. */
-  private static void convertIdentity(Path file, byte[] identity) throws IOException {
+  /**
+   * Locks out earlier releases, which would misread marks and leave the manifest outdated. Without
+   * a free block it overwrites the present file. One byte changes, so no write can be torn.
+   */
+  private void writeIdentity(String clientId, boolean isPresent) throws IOException {
+    Path file = path.resolve("identity");
+    byte[] identity = formatIdentity(FORMAT_VERSION, clientId).getBytes(StandardCharsets.UTF_8);
     try {
       DurableFiles.writeFile(file, identity);
     } catch (IOException e) {
+      if (!isPresent) {
+        throw e;
+      }
       try (var output = new RandomAccessFile(file.toFile(), "rwd")) {
         output.write(identity);
       }

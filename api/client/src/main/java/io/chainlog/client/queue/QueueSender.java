@@ -2,6 +2,8 @@ package io.chainlog.client.queue;
 
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -22,6 +24,7 @@ final class QueueSender {
   private final EventJournal journal;
   private final RefusedEvents refusedEvents;
   private final TopicBindings bindings;
+  private final DamageReports damageReports;
   private final ChainlogClient client;
   private final Consumer<AppendResult> listener;
   private final Thread thread = new Thread(this::sendUntilStopped, "chainlog-disk-queue");
@@ -35,11 +38,13 @@ final class QueueSender {
       EventJournal journal,
       RefusedEvents refusedEvents,
       TopicBindings bindings,
+      DamageReports damageReports,
       ChainlogClient client,
       Consumer<AppendResult> listener) {
     this.journal = journal;
     this.refusedEvents = refusedEvents;
     this.bindings = bindings;
+    this.damageReports = damageReports;
     this.client = client;
     this.listener = listener;
   }
@@ -117,6 +122,7 @@ final class QueueSender {
       while (stopCause == null) {
         changes.drainPermits();
         long delayNanos = dispatcher.advanceState(this::finishEvent);
+        announceDamage();
         if (stopCause == null && diskFailure == null && dispatcher.getFailure() != null) {
           LOGGER.error(
               "the disk of clientId={} failed; retrying",
@@ -138,6 +144,21 @@ final class QueueSender {
       }
     }
     dispatcher.markAcknowledgedEvents();
+  }
+
+  private void announceDamage() {
+    QueueDamage damage;
+    while (stopCause == null && (damage = damageReports.pollUnannouncedReport()) != null) {
+      notifyListener(
+          new AppendResult(
+              AppendResult.Status.UNKNOWN,
+              /* logIndex= */ -1,
+              Request.NO_REQUEST_ID,
+              /* offset= */ -1,
+              /* attemptCount= */ 0,
+              ErrorCode.CHECKSUM_MISMATCH,
+              damage.message()));
+    }
   }
 
   private void waitForChange(long timeoutNanos) {

@@ -80,11 +80,9 @@ final class RefusedEvents {
   synchronized EventJournal.Chunk readChunk(long position) throws IOException {
     return journal.readChunk(
         position,
-        (damagePosition, bytes) ->
+        range ->
             runSaveStep(
-                position,
-                "a record is torn or corrupt",
-                () -> undeliverable.saveDamagedBytes(damagePosition, bytes)));
+                position, "a record is damaged", () -> undeliverable.saveDamagedRange(range)));
   }
 
   /**
@@ -185,7 +183,7 @@ final class RefusedEvents {
     try {
       // Compaction may have deleted the segment of that position.
       long position = Math.max(unsavedPosition, finishedPosition);
-      saveChunk(journal.readChunk(position, undeliverable::saveDamagedBytes), isAdded);
+      saveChunk(journal.readChunk(position, undeliverable::saveDamagedRange), isAdded);
       retryTimer.resetBackoff();
     } catch (IOException e) {
       failure = e;

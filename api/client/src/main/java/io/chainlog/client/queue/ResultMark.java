@@ -17,25 +17,38 @@ record ResultMark(@Nullable ErrorCode errorCode, boolean isSaved) {
   static final ResultMark ACKNOWLEDGED = new ResultMark(null, true);
 
   /** Distinguishes a mark from corruption. */
-  private static final int MAGIC = 0x9d6b5300;
+  private static final int MAGIC = 0x9d945300;
+
+  /** Format 2 had one copy of the value, in which a flipped bit gave another mark. */
+  private static final int FORMAT_2_MAGIC = 0x9d6b5300;
 
   private static final int SAVED_FLAG = 0x80;
 
   /** Returns null if {@code bits} are no mark. */
   static @Nullable ResultMark decodeMark(int bits) {
-    if (bits == ACKNOWLEDGED.encodeMark()) {
+    int value = bits & 0xff;
+    if (bits != encodeValue(value) && bits != (FORMAT_2_MAGIC | value)) {
+      return null;
+    }
+    if (value == SAVED_FLAG) {
       return ACKNOWLEDGED;
     }
     for (ErrorCode code : ErrorCode.values()) {
-      if ((bits & ~SAVED_FLAG) == (MAGIC | code.getWireValue())) {
-        return new ResultMark(code, (bits & SAVED_FLAG) != 0);
+      if ((value & ~SAVED_FLAG) == code.getWireValue()) {
+        return new ResultMark(code, (value & SAVED_FLAG) != 0);
       }
     }
     return null;
   }
 
   int encodeMark() {
-    return MAGIC | (isSaved ? SAVED_FLAG : 0) | (errorCode == null ? 0 : errorCode.getWireValue());
+    return encodeValue(
+        (isSaved ? SAVED_FLAG : 0) | (errorCode == null ? 0 : errorCode.getWireValue()));
+  }
+
+  /** Each byte depends on {@code value}, so two marks differ in all four bytes. */
+  private static int encodeValue(int value) {
+    return MAGIC ^ (value * 0x01010101);
   }
 
   AppendResult createRefusal(QueuedEvent event) {

@@ -13,9 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The queue's file {@code topics}, with a property {@code NAME=TOPIC_ID,START_POSITION} for each
- * topic that the queue has resolved. A topic for which that file could not be written uses {@link
- * BindingMarkers} from then on, which take precedence.
+ * The topic that each name last denoted. Each binding is stored twice, so it survives damage to one
+ * file: in the {@link BindingMarkers}, which take precedence, and as a property {@code
+ * NAME=TOPIC_ID,START_POSITION} of the file {@code topics}.
  */
 final class TopicBindings {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopicBindings.class);
@@ -52,15 +52,13 @@ final class TopicBindings {
 
   /** Returns once {@code binding} is durable. */
   void saveBinding(String topic, Binding binding) throws IOException {
-    if (markers.findBinding(topic) == null) {
-      try {
-        writeBinding(topic, binding);
-        return;
-      } catch (IOException e) {
-        LOGGER.warn("cannot write {}; topic={} gets a marker file: {}", file, topic, e.toString());
-      }
-    }
     markers.saveBinding(topic, binding);
+    try {
+      writeBinding(topic, binding);
+    } catch (IOException e) {
+      LOGGER.warn(
+          "cannot write {}; topic={} has only its marker file: {}", file, topic, e.toString());
+    }
   }
 
   private void writeBinding(String topic, Binding binding) throws IOException {
@@ -88,7 +86,7 @@ final class TopicBindings {
         bindings.put(name, new Binding(Long.parseLong(fields[0]), Long.parseLong(fields[1])));
       }
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-      LOGGER.error("{} is damaged; events go to the topics that now have their names", file, e);
+      LOGGER.warn("{} is damaged; only the marker files bind topics: {}", file, e.toString());
     }
   }
 }

@@ -13,15 +13,21 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Header;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,17 +35,23 @@ import org.slf4j.LoggerFactory;
 /**
  * The queue's subdirectory {@code undeliverable}. An event is the files {@code REQUEST_ID.payload}
  * and {@code REQUEST_ID.properties}. In the latter, each character of a key or a header value
- * stands for one byte. Thread-safe.
+ * stands for one byte. While the two are written or deleted, {@code REQUEST_ID.incomplete} exists,
+ * so one without the other is damage at any other time. Thread-safe.
  */
 final class UndeliverableStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(UndeliverableStore.class);
   private static final String PAYLOAD_SUFFIX = ".payload";
   private static final String PROPERTIES_SUFFIX = ".properties";
+  private static final String INCOMPLETE_SUFFIX = ".incomplete";
+  private static final String DAMAGED_SUFFIX = ".damaged";
+  private static final Pattern EVENT_FILE_NAME = Pattern.compile("([0-9]+)\\.(payload|properties)");
 
   private final Path directory;
   private final QueueReserve reserve;
+  private final DamageReports damageReports;
 
-  UndeliverableStore(Path queueDirectory, QueueReserve reserve) {
+  UndeliverableStore(Path queueDirectory, QueueReserve reserve, DamageReports damageReports) {
+    this.damageReports = damageReports;
     this.reserve = reserve;
     directory = queueDirectory.resolve("undeliverable");
   }
@@ -54,36 +66,49 @@ final class UndeliverableStore {
     reserve.runSave(
         (long) event.entry().payload().length + text.size(),
         () -> {
-          writeFile(payloadFile, event.entry().payload());
-          writeFile(propertiesFile, text.toByteArray());
+          Path incompleteFile = directory.resolve(requestId + INCOMPLETE_SUFFIX);
+          DurableFiles.createPrivateDirectory(directory);
+          new FileOutputStream(incompleteFile.toFile()).close();
+          DurableFiles.writeFile(payloadFile, event.entry().payload());
+          DurableFiles.writeFile(propertiesFile, text.toByteArray());
+          Files.delete(incompleteFile);
         });
     return payloadFile;
   }
 
-  /** A torn write cannot be told from corruption of the last record, so both are kept. */
-  synchronized void saveDamagedBytes(long position, byte[] bytes) throws IOException {
-    String checksum = HexFormat.of().toHexDigits(BigEndian.computeCrc32c(bytes, 0, bytes.length));
-    Path file = directory.resolve(position + "-" + checksum + ".damaged");
-    if (!DurableFiles.isPresent(file)) {
-      reserve.runWrite(() -> writeFile(file, bytes));
-      LOGGER.warn(
-          "skipped byteCount={} of a torn or corrupt event; kept in {}", bytes.length, file);
+  /** Reports and keeps {@code range}, unless its file shows that this has been done before. */
+  synchronized void saveDamagedRange(SegmentContent.DamagedRange range) throws IOException {
+    byte[] bytes = range.bytes();
+    String name =
+        "%s-%s-%08x"
+            .formatted(
+                range.startPosition(),
+                range.byteCount(),
+                BigEndian.computeCrc32c(bytes, 0, bytes.length));
+    Path file = directory.resolve(name + DAMAGED_SUFFIX);
+    if (!Files.exists(file)) {
+      reserve.runWrite(
+          () -> {
+            damageReports.addReport(DamageReports.Kind.RECORDS, name);
+            DurableFiles.createPrivateDirectory(directory);
+            DurableFiles.writeFile(file, bytes);
+          });
     }
   }
 
-  /** Returns the intact events. */
+  /** Returns the intact events, and reports the others as damage. */
   synchronized List<UndeliverableEvent> listEvents() throws IOException {
-    if (!DurableFiles.isPresent(directory)) {
-      return List.of();
-    }
     var events = new ArrayList<UndeliverableEvent>();
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(directory, "*" + PROPERTIES_SUFFIX)) {
-      for (Path file : files) {
-        try {
-          events.add(readEvent(file));
-        } catch (IllegalArgumentException | ChainlogException | NoSuchFileException e) {
-          LOGGER.error("the event of {} is damaged and cannot be resent: {}", file, e.toString());
+    for (String requestId : listRequestIds()) {
+      try {
+        events.add(readEvent(directory.resolve(requestId + PROPERTIES_SUFFIX)));
+      } catch (IllegalArgumentException | ChainlogException | NoSuchFileException e) {
+        if (!DurableFiles.isPresent(directory.resolve(requestId + INCOMPLETE_SUFFIX))) {
+          LOGGER.error("the event of requestId={} is damaged: {}", requestId, e.toString());
+          damageReports.addReport(DamageReports.Kind.UNDELIVERABLE, requestId);
+          renameIfPresent(requestId + PAYLOAD_SUFFIX, requestId + PAYLOAD_SUFFIX + DAMAGED_SUFFIX);
+          renameIfPresent(
+              requestId + PROPERTIES_SUFFIX, requestId + PROPERTIES_SUFFIX + DAMAGED_SUFFIX);
         }
       }
     }
@@ -91,13 +116,32 @@ final class UndeliverableStore {
   }
 
   synchronized void deleteEvent(long requestId) throws IOException {
-    Files.deleteIfExists(directory.resolve(requestId + PROPERTIES_SUFFIX));
+    renameIfPresent(requestId + PROPERTIES_SUFFIX, requestId + INCOMPLETE_SUFFIX);
     Files.deleteIfExists(directory.resolve(requestId + PAYLOAD_SUFFIX));
+    Files.deleteIfExists(directory.resolve(requestId + INCOMPLETE_SUFFIX));
   }
 
-  private void writeFile(Path file, byte[] bytes) throws IOException {
-    DurableFiles.createPrivateDirectory(directory);
-    DurableFiles.writeFile(file, bytes);
+  /** Returns the request ids that have at least one of their two files. */
+  private Set<String> listRequestIds() throws IOException {
+    var requestIds = new TreeSet<String>();
+    if (DurableFiles.isPresent(directory)) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+        for (Path file : files) {
+          Matcher name = EVENT_FILE_NAME.matcher(file.getFileName().toString());
+          if (name.matches()) {
+            requestIds.add(name.group(1));
+          }
+        }
+      }
+    }
+    return requestIds;
+  }
+
+  private void renameIfPresent(String name, String newName) throws IOException {
+    if (DurableFiles.isPresent(directory.resolve(name))) {
+      Files.move(
+          directory.resolve(name), directory.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
+    }
   }
 
   private static Properties encodeProperties(UndeliverableEvent event) {
@@ -115,6 +159,10 @@ final class UndeliverableStore {
     properties.setProperty("request_id", Long.toString(entry.requestId()));
     properties.setProperty("producer_id", Long.toString(entry.extension().producerId()));
     properties.setProperty("null_value", Boolean.toString(entry.extension().hasNullValue()));
+    if (entry.extension().hasProducerTimestamp()) {
+      properties.setProperty(
+          "producer_timestamp_ms", Long.toString(entry.extension().producerTimestampMs()));
+    }
     setBytes(properties, "key", entry.extension().key());
     setBytes(properties, "routing_key", QueuedEvent.findRoutingKey(entry));
     List<Header> headers = entry.extension().headers();
@@ -140,7 +188,10 @@ final class UndeliverableStore {
             getBytes(properties, "key"),
             headers,
             Boolean.parseBoolean(getText(properties, "null_value")),
-            Long.parseLong(getText(properties, "producer_id")));
+            Long.parseLong(getText(properties, "producer_id")),
+            properties.containsKey("producer_timestamp_ms")
+                ? Long.parseLong(getText(properties, "producer_timestamp_ms"))
+                : EntryExtension.NO_TIMESTAMP);
     String topic = getText(properties, "topic");
     Destination destination =
         properties.containsKey("log")

@@ -21,10 +21,8 @@ import io.chainlog.protocol.Request;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -111,38 +109,6 @@ class DiskQueueTest {
 
     assertThat(server.getPayloads()).containsExactly("a", "b", "c");
     assertThat(results).extracting(AppendResult::offset).containsExactly(0L, 1L, 0L, 1L, 2L);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 5, 30})
-  void continuesAfterATornWrite(int lostByteCount) throws Exception {
-    enqueueOffline("a", "torn");
-    Path segment = listSegments().get(0);
-    byte[] bytes = Files.readAllBytes(segment);
-    Files.write(segment, Arrays.copyOf(bytes, bytes.length - lostByteCount));
-    sendAll("b");
-
-    assertThat(server.getPayloads()).containsExactly("a", "b");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 4, 12, 15, 25, 33})
-  void skipsOnlyTheCorruptEventAndKeepsItsBytes(int byteIndex) throws Exception {
-    enqueueOffline("a", "b", "c");
-    Path segment = listSegments().get(0);
-    byte[] bytes = Files.readAllBytes(segment);
-    bytes[bytes.length / 3 + byteIndex] ^= 0x10;
-    Files.write(segment, bytes);
-    sendAll();
-
-    assertThat(server.getPayloads()).containsExactly("a", "c");
-    try (Stream<Path> files = Files.list(directory.resolve("undeliverable"))) {
-      List<Path> keptFiles = files.toList();
-      assertThat(keptFiles).hasSize(1);
-      assertThat(keptFiles.get(0))
-          .hasExtension("damaged")
-          .hasBinaryContent(Arrays.copyOfRange(bytes, bytes.length / 3, 2 * bytes.length / 3));
-    }
   }
 
   @Test
@@ -247,6 +213,7 @@ class DiskQueueTest {
     NewEntry entry =
         NewEntry.of(new LogName(LOG.topic(), 99), "a".getBytes(UTF_8))
             .withKey(new byte[] {-1, 10, '='})
+            .withProducerTimestampMs(1234)
             .withHeaders(List.of(Header.ofText("site", "Zürich"), new Header("flag", null)));
     try (DiskQueue queue = openQueue()) {
       queue.enqueueEvent(entry);
@@ -268,6 +235,7 @@ class DiskQueueTest {
     assertThat(EntryFormat.decodeExtension(stored, 0).key()).isEqualTo(entry.extension().key());
     assertThat(EntryFormat.decodeExtension(stored, 0).headers())
         .isEqualTo(entry.extension().headers());
+    assertThat(EntryFormat.decodeExtension(stored, 0).producerTimestampMs()).isEqualTo(1234);
   }
 
   @Test
@@ -389,7 +357,8 @@ class DiskQueueTest {
     enqueueOffline("a");
     enqueueOffline("b");
     List<Path> segments = listSegments();
-    Files.write(segments.get(1), new byte[9], StandardOpenOption.APPEND);
+    enqueueOffline("c");
+    Files.write(segments.get(1), new byte[9]);
     Path conflictingFile = Files.createFile(directory.resolve("undeliverable"));
     setOffline(false);
     try (DiskQueue queue = openQueue()) {
@@ -399,9 +368,10 @@ class DiskQueueTest {
       assertThatThrownBy(() -> queue.waitUntilSent(Duration.ZERO))
           .hasMessageContaining("disk failure");
       Files.delete(conflictingFile);
+      queue.dismissDamage(queue.listDamage().get(0));
       assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
     }
-    assertThat(server.getPayloads()).containsExactly("a", "b");
+    assertThat(server.getPayloads()).containsExactly("a", "c");
   }
 
   private void refuseLargeEvents(ErrorCode code) {
@@ -651,7 +621,7 @@ class DiskQueueTest {
     Files.createDirectories(directory.resolve("identity.tmp/child"));
 
     assertThatNoException().isThrownBy(() -> openQueue().close());
-    assertThat(directory.resolve("identity")).hasContent("format=2 clientId=t");
+    assertThat(directory.resolve("identity")).hasContent("format=3 clientId=t");
   }
 
   @Test
@@ -687,6 +657,7 @@ class DiskQueueTest {
       assertThat(queue.listUndeliverableEvents())
           .map(event -> event.entry().requestId())
           .containsExactly(intactId);
+      assertThat(queue.listDamage()).hasSize(2);
     }
   }
 
@@ -765,7 +736,7 @@ class DiskQueueTest {
     assertThat(server.getPayloads()).containsExactly("a", "b", "c");
   }
 
-  private static void copyFiles(Path source, Path target) throws IOException {
+  static void copyFiles(Path source, Path target) throws IOException {
     try (Stream<Path> files = Files.list(source)) {
       for (Path file : files.toList()) {
         Path copy = Files.copy(file, target.resolve(file.getFileName()));

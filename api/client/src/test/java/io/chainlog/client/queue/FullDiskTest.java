@@ -277,28 +277,33 @@ class FullDiskTest {
   }
 
   @Test
-  void sendsEventsOfSegmentWhoseTornRecordCannotBeSaved() throws Exception {
+  void sendsEventsOfSegmentWhoseCorruptRecordCannotBeSaved() throws Exception {
     setOffline(true);
     try (DiskQueue queue = openQueue()) {
       queue.enqueueEvent(LOG, "a".getBytes(UTF_8));
+      queue.enqueueEvent(LOG, "corrupt".getBytes(UTF_8));
     }
-    Path segment = Files.write(findFirstSegment(), new byte[9], StandardOpenOption.APPEND);
+    Path segment = findFirstSegment();
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(segment, bytes);
     Path undeliverable = Files.createFile(directory.resolve("undeliverable"));
     setOffline(false);
 
     try (DiskQueue queue = openQueue()) {
       queue.enqueueEvent(LOG, "b".getBytes(UTF_8));
-      waitUntil(() -> results.size() == 2);
+      waitUntil(() -> results.size() == 3);
     }
     assertThat(segment).exists();
     Files.delete(undeliverable);
     try (DiskQueue queue = openQueue()) {
-      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+      assertThat(catchThrowable(() -> queue.waitUntilSent(TIMEOUT)))
+          .isInstanceOf(QueueDamageException.class);
     }
 
     assertThat(undeliverable).isDirectoryContaining("glob:**.damaged");
     assertThat(server.getPayloads()).containsExactly("a", "b");
-    assertThat(results).hasSize(2);
+    assertThat(results).filteredOn(AppendResult::isAcknowledged).hasSize(2);
   }
 
   private DiskQueue openQueue() throws IOException {

@@ -63,6 +63,11 @@ public final class FakeLog {
     return entries.size() - 1;
   }
 
+  public void removeAllEntries() {
+    commitOffset = 0;
+    truncateUncommitted();
+  }
+
   void truncateUncommitted() {
     entries.subList(commitOffset, entries.size()).clear();
     offsetsByRequest.values().removeIf(offset -> offset >= commitOffset);
