@@ -12,6 +12,9 @@ import io.chainlog.simulator.runtime.Network;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A client's TCP connection to a node. The invariants check every response that the node writes.
  */
 public final class ClientLink implements ClientConnection {
+  private static final String SYN = "syn";
   private static final String CLOSE = "close";
   private static final int RESPONSE_LIMIT_BYTES = 1 << 20;
   private static final int RESPONSE_LIMIT_MESSAGES = 20;
@@ -33,6 +37,8 @@ public final class ClientLink implements ClientConnection {
   private final Network.Channel responses;
   private final Map<Integer, SentRequest> sentRequests = new HashMap<>();
   private @Nullable NodeProcess acceptor;
+  private NodeThreads.@Nullable ClientSocket socket;
+  private @Nullable List<Request> requestsBeforeConnect;
   private boolean closedAtClient;
   private boolean closedAtNode;
 
@@ -54,8 +60,41 @@ public final class ClientLink implements ClientConnection {
     return closedAtClient;
   }
 
+  /**
+   * Under a {@link CostModel}, holds the requests until the node's kernel has answered a SYN, so a
+   * socket that is closed earlier costs the node nothing. Otherwise a connection needs no SYN.
+   */
+  public void connectSocket(Runnable connectHandler) {
+    if (cluster.findCostModel() == null) {
+      return;
+    }
+    List<Request> heldRequests = new ArrayList<>(1);
+    requestsBeforeConnect = heldRequests;
+    Runnable finishConnect =
+        () -> {
+          requestsBeforeConnect = null;
+          heldRequests.forEach(this::sendRequest);
+          if (!closedAtClient) {
+            connectHandler.run();
+          }
+        };
+    requests.sendReliably(
+        SYN,
+        () -> {
+          if (node.isRunning()) {
+            responses.sendReliably(SYN, finishConnect);
+          } else if (node.isPowered()) {
+            sendReset();
+          }
+        });
+  }
+
   public void sendRequest(Request request) {
     if (closedAtClient) {
+      return;
+    }
+    if (requestsBeforeConnect != null) {
+      requestsBeforeConnect.add(request);
       return;
     }
     SentRequest sent = cluster.getChecker().recordRequest(request);
@@ -74,7 +113,7 @@ public final class ClientLink implements ClientConnection {
         () -> {
           NodeProcess process = acceptor;
           if (process != null) {
-            process.submitTask(() -> closeAtNode(process));
+            getSocket().receiveClose(() -> closeAtNode(process));
           }
         });
   }
@@ -120,12 +159,13 @@ public final class ClientLink implements ClientConnection {
     if (acceptor == null && !closedAtNode) {
       acceptor = node.findProcess();
       if (acceptor != null) {
+        socket = acceptor.acceptConnection();
         acceptor.getRuntime().addExitListener(this::sendReset);
       }
     }
     NodeProcess process = acceptor;
     if (process != null && process.getRuntime().isAlive()) {
-      process.submitTask(() -> handleRequest(process, request));
+      getSocket().receiveRequest(request, () -> handleRequest(process, request));
     } else {
       closedAtNode = true;
       if (node.isPowered()) {
@@ -163,6 +203,14 @@ public final class ClientLink implements ClientConnection {
     if (sent != null) {
       cluster.getChecker().checkResponse(process, sent, response);
     }
+    getSocket().writeResponse(() -> transmitResponse(response));
+  }
+
+  private NodeThreads.ClientSocket getSocket() {
+    return Objects.requireNonNull(socket);
+  }
+
+  private void transmitResponse(Response response) {
     responses.sendReliably(
         response,
         () -> {

@@ -38,6 +38,7 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final SimulatedProcess runtime;
+  private final NodeThreads threads;
   private final NodeStore store;
   private final NodeIdentity identity;
   private final NodeCore core;
@@ -55,7 +56,7 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
     var disk = new SimulatedDisk(cluster.getLoop(), runtime, node);
     store =
         SharedFileStore.openStore(
-            node.getName(), disk, disk, runtime, StorageOptions.createTinyOptions(random), random);
+            node.getName(), disk, disk, runtime, cluster.drawStorageOptions(), random);
     store
         .getDestructionRecorder()
         .setListener(
@@ -71,17 +72,21 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
     identity = new NodeIdentity(name, store.getStorageId(), random.nextLong(1, Long.MAX_VALUE));
     String address = SimulatedCluster.formatAddress(name);
     var descriptor = new NodeDescriptor(identity, address, address, "", name, "");
+    CostModel costs = cluster.findCostModel();
+    threads =
+        costs == null
+            ? new InstantThreads(runtime, this::flushOutput)
+            : new CostedThreads(cluster.getLoop(), runtime, costs, this::flushOutput);
     core =
         new NodeCore(
             descriptor,
             cluster.getControllerAddresses(),
             store,
             new SimulatedCatalogFile(node.getDirectory()),
-            runtime,
+            threads,
             this);
     stepObserver = cluster.getChecker().createStepObserver(this);
     runtime.setStepListener(stepObserver);
-    runtime.setFlushHandler(this::flushOutput);
     runtime.addExitListener(this::closePeerConnections);
     runtime.deliverInput(core::startNode);
   }
@@ -121,7 +126,16 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
 
   /** Runs {@code task} on the thread of the replicas. */
   public void submitTask(Runnable task) {
-    runtime.deliverInput(task);
+    threads.submitTask(task);
+  }
+
+  /** Returns the processor time that the process has used under a {@link CostModel}. */
+  public long getBusyNanos() {
+    return threads.getBusyNanos();
+  }
+
+  NodeThreads.ClientSocket acceptConnection() {
+    return threads.acceptConnection();
   }
 
   /** Starts a planned stop, after which the process exits by itself. */
@@ -148,7 +162,10 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
     PeerChannels channels = getChannels(target.identity().nodeId());
     var channel = message instanceof PeerMessage.CopyMessage ? channels.copy : channels.replication;
     queueOutput(
-        () -> channel.sendUnreliably(message, () -> deliverToPeer(target.identity(), message)));
+        () -> {
+          threads.recordPeerWrite(channel);
+          channel.sendUnreliably(message, () -> deliverToPeer(target.identity(), message));
+        });
   }
 
   @Override
@@ -246,7 +263,7 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
     SimulatedNode machine = cluster.getNode(target.nodeId());
     NodeProcess peer = machine.findProcess();
     if (peer != null && peer.identity.equals(target)) {
-      peer.submitTask(() -> peer.core.handlePeerMessage(identity, message));
+      peer.threads.receivePeerMessage(message, () -> peer.core.handlePeerMessage(identity, message));
     } else if (machine.isPowered() && runtime.isAlive()) {
       cluster
           .getNetwork()

@@ -15,6 +15,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import io.chainlog.storage.StorageOptions;
+import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -37,6 +40,8 @@ public final class SimulatedCluster {
   private final List<Consumer<ChainConfiguration>> epochListeners = new ArrayList<>();
   private ClusterShape shape;
   private long tableVersion;
+  private @Nullable CostModel costModel;
+  private @Nullable StorageOptions storageOptions;
   private UnaryOperator<Poll> pollFilter = poll -> poll;
   private long minimumFailureTimeoutNanos = FailureTimeouts.DEFAULT_MINIMUM_NANOS;
 
@@ -88,6 +93,25 @@ public final class SimulatedCluster {
 
   long getMinimumFailureTimeoutNanos() {
     return minimumFailureTimeoutNanos;
+  }
+
+  /** Makes the node processes that start afterwards pay for their work. By default it is free. */
+  public void setCostModel(CostModel costModel) {
+    this.costModel = costModel;
+  }
+
+  @Nullable CostModel findCostModel() {
+    return costModel;
+  }
+
+  /** Replaces the tiny random sizes in the node processes that start afterwards. */
+  public void setStorageOptions(StorageOptions storageOptions) {
+    this.storageOptions = storageOptions;
+  }
+
+  StorageOptions drawStorageOptions() {
+    return Objects.requireNonNullElseGet(
+        storageOptions, () -> StorageOptions.createTinyOptions(loop.getRandom()));
   }
 
   /** Sets a function that changes each poll as it leaves its node. */

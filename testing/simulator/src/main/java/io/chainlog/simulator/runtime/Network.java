@@ -32,7 +32,8 @@ public final class Network {
   static final int KERNEL_UNSENT_BYTES = 512 << 10;
 
   private final EventLoop loop;
-  private final Map<String, Uplink> uplinks = new HashMap<>();
+  private final Map<String, SharedLink> uplinks = new HashMap<>();
+  private final Map<String, SharedLink> downlinks = new HashMap<>();
   private final long latencyNanos;
   private final List<Rule> blockRules = new ArrayList<>();
   private final List<Rule> dropRules = new ArrayList<>();
@@ -86,6 +87,7 @@ public final class Network {
   /** Removes all rules, anomalies and congestion. */
   public void healNetwork() {
     uplinks.values().forEach(uplink -> uplink.setBytesPerSecond(0));
+    downlinks.values().forEach(downlink -> downlink.setBytesPerSecond(0));
     blockRules.clear();
     dropRules.clear();
     delayRules.clear();
@@ -106,7 +108,12 @@ public final class Network {
 
   /** Limits all that {@code machine} sends, or removes the limit if {@code bytesPerSecond} is 0. */
   public void setBandwidth(String machine, long bytesPerSecond) {
-    getUplink(machine).setBytesPerSecond(bytesPerSecond);
+    getLink(uplinks, machine).setBytesPerSecond(bytesPerSecond);
+  }
+
+  /** Like {@link #setBandwidth}, for all that {@code machine} receives. */
+  public void setInboundBandwidth(String machine, long bytesPerSecond) {
+    getLink(downlinks, machine).setBytesPerSecond(bytesPerSecond);
   }
 
   public boolean isReachable(String from, String to, Object message) {
@@ -117,8 +124,8 @@ public final class Network {
     return latencyNanos + loop.getRandom().nextLong(latencyNanos + congestionNanos);
   }
 
-  private Uplink getUplink(String machine) {
-    return uplinks.computeIfAbsent(machine, _ -> new Uplink(loop));
+  private SharedLink getLink(Map<String, SharedLink> links, String machine) {
+    return links.computeIfAbsent(machine, _ -> new SharedLink(loop));
   }
 
   private void retransmitBlockedMessages() {
@@ -145,25 +152,28 @@ public final class Network {
     private final String from;
     private final String to;
     private final ArrayDeque<Packet> blockedPackets = new ArrayDeque<>(2);
-    private final Uplink.SendQueue sendQueue;
+    private final SharedLink.SendQueue uplinkQueue;
+    private final SharedLink.SendQueue downlinkQueue;
     private long lastArrivalNanos;
 
     private Channel(String from, String to) {
       this.from = from;
       this.to = to;
-      this.sendQueue = getUplink(from).new SendQueue();
+      this.uplinkQueue = getLink(uplinks, from).new SendQueue();
+      this.downlinkQueue = getLink(downlinks, to).new SendQueue();
     }
 
     public void setProgressListener(ProgressListener listener) {
-      sendQueue.setProgressListener(listener);
+      uplinkQueue.setProgressListener(listener);
+      downlinkQueue.setProgressListener(listener);
     }
 
     public long getUnsentBytes() {
-      return sendQueue.getUnsentBytes();
+      return uplinkQueue.getUnsentBytes() + downlinkQueue.getUnsentBytes();
     }
 
     public long getBacklogNanos() {
-      return sendQueue.getBacklogNanos();
+      return Math.max(uplinkQueue.getBacklogNanos(), downlinkQueue.getBacklogNanos());
     }
 
     public int getBlockedCount() {
@@ -179,11 +189,17 @@ public final class Network {
         blockedPackets.add(new Packet(message, delivery));
         return;
       }
-      if (sendQueue.isLimited()) {
-        sendQueue.addMessage(
-            MessageSizes.estimateBytes(message), () -> propagateMessage(message, delivery));
+      crossLink(
+          uplinkQueue,
+          message,
+          () -> crossLink(downlinkQueue, message, () -> propagateMessage(message, delivery)));
+    }
+
+    private static void crossLink(SharedLink.SendQueue queue, Object message, Runnable departure) {
+      if (queue.isLimited()) {
+        queue.addMessage(MessageSizes.estimateBytes(message), departure);
       } else {
-        propagateMessage(message, delivery);
+        departure.run();
       }
     }
 

@@ -24,6 +24,7 @@ public final class ClientMachine {
   private final String name;
   private final ClientGroup group;
   private final List<ClientLink> links = new ArrayList<>();
+  private int connectionCount;
 
   public ClientMachine(SimulatedCluster cluster, String name, Duration appendTimeout) {
     this.cluster = cluster;
@@ -55,6 +56,16 @@ public final class ClientMachine {
     return group.getResendCount();
   }
 
+  /** Returns the number of connections that it has opened. */
+  public int getConnectionCount() {
+    return connectionCount;
+  }
+
+  public void resetAllConnections() {
+    List.copyOf(links).forEach(ClientLink::resetConnection);
+    links.removeIf(ClientLink::isClosed);
+  }
+
   void resetRandomConnection() {
     links.removeIf(ClientLink::isClosed);
     if (!links.isEmpty()) {
@@ -72,6 +83,8 @@ public final class ClientMachine {
             listener::handleResponse,
             () -> listener.handleClose(new ChainlogException(ErrorCode.UNAVAILABLE, "reset")));
     links.add(link);
+    connectionCount++;
+    link.connectSocket(listener::handleConnect);
     return new Connection() {
       @Override
       public void sendRequest(Request request) {

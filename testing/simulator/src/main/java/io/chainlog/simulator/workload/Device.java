@@ -79,7 +79,7 @@ public final class Device {
         });
   }
 
-  private void submitAppend(Consumer<AppendResult> callback) {
+  void submitAppend(Consumer<AppendResult> callback) {
     var key = new RequestKey(clientId, requestIdOfAppend.applyAsLong(submittedCount++));
     cluster.getChecker().recordSubmission(log.getLogId(), key);
     sendAppend(

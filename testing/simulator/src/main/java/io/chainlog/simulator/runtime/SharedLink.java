@@ -3,9 +3,9 @@ package io.chainlog.simulator.runtime;
 import java.util.ArrayDeque;
 
 /**
- * A machine's limited outgoing bandwidth, which its busy connections share equally, as under TCP.
+ * One direction of a machine's limited bandwidth, which its busy connections share equally, as under TCP.
  */
-final class Uplink {
+final class SharedLink {
   private static final int QUANTUM_BYTES = 8 << 10;
 
   private final EventLoop loop;
@@ -14,7 +14,7 @@ final class Uplink {
   /** 0 means no limit. */
   private long bytesPerSecond;
 
-  Uplink(EventLoop loop) {
+  SharedLink(EventLoop loop) {
     this.loop = loop;
   }
 

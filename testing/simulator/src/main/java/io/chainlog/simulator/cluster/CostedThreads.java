@@ -1,0 +1,192 @@
+package io.chainlog.simulator.cluster;
+
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.protocol.EntryGroups;
+import io.chainlog.protocol.Request;
+import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.simulator.runtime.Processor;
+import io.chainlog.simulator.runtime.SimulatedProcess;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A real node's core thread, client loop and handshake thread, which pay the {@link CostModel} on
+ * shared cores. As on a real node, peer messages and timers pass the queue of client requests.
+ */
+final class CostedThreads implements NodeThreads {
+  /** The requests that the core takes before it turns to its sockets and timers again. */
+  private static final int CHUNK_REQUEST_COUNT = 256;
+
+  /** The least time between two flushes of a busy core thread. */
+  private static final long FLUSH_INTERVAL_NANOS = 400_000;
+
+  private record Input(long costNanos, Runnable handler) {}
+
+  private final EventLoop loop;
+  private final SimulatedProcess runtime;
+  private final CostModel costs;
+  private final Runnable flushOutput;
+  private final Processor processor;
+  private final Processor.SimulatedThread coreThread;
+  private final Processor.SimulatedThread clientLoop;
+  private final Processor.SimulatedThread handshakeThread;
+  private final ArrayDeque<Input> decodedRequests = new ArrayDeque<>();
+  private final Set<Object> writtenPeerSockets = new HashSet<>();
+  private boolean isChunkQueued;
+  private boolean isFlushQueued;
+  private boolean isFlushDue;
+  private long nextFlushNanos;
+
+  CostedThreads(EventLoop loop, SimulatedProcess runtime, CostModel costs, Runnable flushOutput) {
+    this.loop = loop;
+    this.runtime = runtime;
+    this.costs = costs;
+    this.flushOutput = flushOutput;
+    processor = new Processor(loop, costs.coreCount());
+    coreThread = processor.createThread();
+    clientLoop = processor.createThread();
+    handshakeThread = processor.createThread();
+    runtime.setFlushHandler(this::handleStepEnd);
+  }
+
+  @Override
+  public ClientSocket acceptConnection() {
+    return new BufferedSocket();
+  }
+
+  @Override
+  public void submitTask(Runnable task) {
+    runOnCore(costs.taskNanos(), task);
+  }
+
+  @Override
+  public void receivePeerMessage(PeerMessage message, Runnable handler) {
+    long entryCount =
+        message instanceof PeerMessage.Replicate replicate && !replicate.batch().isGap()
+            ? replicate.batch().getEntryCount()
+            : 0;
+    runOnCore(costs.taskNanos() + entryCount * costs.entryNanos(), handler);
+  }
+
+  @Override
+  public void recordPeerWrite(Object peerSocket) {
+    // Both ends of a link exchange about as many writes, so the writer also pays for one read.
+    if (writtenPeerSockets.add(peerSocket)) {
+      coreThread.submitTask(costs.writeNanos() + costs.readNanos(), () -> {});
+    }
+  }
+
+  @Override
+  public long getBusyNanos() {
+    return processor.getBusyNanos();
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return runtime.getMonotonicNanos();
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return runtime.getWallClockMillis();
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    runtime.schedule(delayNanos, () -> submitTask(task));
+  }
+
+  private void runOnCore(long costNanos, Runnable task) {
+    coreThread.submitTask(costNanos, () -> runtime.deliverInput(task));
+  }
+
+  /** A flush queues behind the inputs that are ready, so one flush serves them all. */
+  private void handleStepEnd() {
+    if (isFlushDue) {
+      isFlushDue = false;
+      isFlushQueued = false;
+      nextFlushNanos = loop.getNowNanos() + FLUSH_INTERVAL_NANOS;
+      writtenPeerSockets.clear();
+      flushOutput.run();
+    } else if (!isFlushQueued) {
+      isFlushQueued = true;
+      loop.schedule(
+          nextFlushNanos - loop.getNowNanos(), () -> runOnCore(0, () -> isFlushDue = true));
+    }
+  }
+
+  private void dispatchNextChunk() {
+    if (isChunkQueued || decodedRequests.isEmpty()) {
+      return;
+    }
+    isChunkQueued = true;
+    for (int count = 0; count < CHUNK_REQUEST_COUNT && !decodedRequests.isEmpty(); count++) {
+      Input input = decodedRequests.remove();
+      runOnCore(input.costNanos(), input.handler());
+    }
+    coreThread.submitTask(
+        0,
+        () -> {
+          isChunkQueued = false;
+          dispatchNextChunk();
+        });
+  }
+
+  /** Holds what has arrived since the last read, and what awaits the next write. */
+  private final class BufferedSocket implements ClientSocket {
+    private final List<Input> unreadRequests = new ArrayList<>(0);
+    private final List<Runnable> unwrittenResponses = new ArrayList<>(0);
+
+    @Override
+    public void receiveRequest(Request request, Runnable handler) {
+      long entryCount =
+          switch (request) {
+            case Request.Append _ -> 1;
+            case Request.AppendGroup group ->
+                EntryGroups.streamEntryIndexes(group.entries()).count();
+            default -> 0;
+          };
+      addInput(
+          new Input(costs.taskNanos() + entryCount * costs.entryNanos(), handler),
+          request instanceof Request.Hello);
+    }
+
+    @Override
+    public void receiveClose(Runnable handler) {
+      addInput(new Input(costs.taskNanos(), handler), false);
+    }
+
+    @Override
+    public void writeResponse(Runnable transmission) {
+      unwrittenResponses.add(transmission);
+      if (unwrittenResponses.size() == 1) {
+        clientLoop.submitTask(costs.writeNanos(), this::writeResponses);
+      }
+    }
+
+    private void addInput(Input input, boolean needsHandshake) {
+      unreadRequests.add(input);
+      if (unreadRequests.size() == 1 && needsHandshake) {
+        handshakeThread.submitTask(costs.handshakeNanos(), this::readRequests);
+      } else if (unreadRequests.size() == 1) {
+        clientLoop.submitTask(costs.readNanos(), this::readRequests);
+      }
+    }
+
+    private void readRequests() {
+      decodedRequests.addAll(unreadRequests);
+      unreadRequests.clear();
+      dispatchNextChunk();
+    }
+
+    private void writeResponses() {
+      if (runtime.isAlive()) {
+        unwrittenResponses.forEach(Runnable::run);
+      }
+      unwrittenResponses.clear();
+    }
+  }
+}

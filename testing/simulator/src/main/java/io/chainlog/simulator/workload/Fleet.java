@@ -1,0 +1,129 @@
+package io.chainlog.simulator.workload;
+
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.simulator.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Many devices, each on its own machine, that append in an open loop with uneven rates. */
+public final class Fleet {
+  private static final String MACHINE_PREFIX = "device";
+
+  /**
+   * What happened in one period.
+   *
+   * @param maxWaitMs of the appends that were acknowledged in it
+   * @param backlogCount the appends without a result at its end
+   * @param utilization the busiest node's processor time, in cores
+   */
+  public record Period(
+      long acknowledgedCount,
+      long maxWaitMs,
+      long backlogCount,
+      long resendCount,
+      long connectionCount,
+      long epochCount,
+      double utilization) {}
+
+  private final SimulatedCluster cluster;
+  private final EventLoop loop;
+  private final List<ClientMachine> machines = new ArrayList<>();
+  private final List<Device> devices = new ArrayList<>();
+  private long acknowledgedCount;
+  private long maxWaitNanos;
+  private long epochCount;
+
+  /** Each device appends to one log of the running {@code cluster}. */
+  public Fleet(SimulatedCluster cluster, int deviceCount) {
+    this.cluster = cluster;
+    this.loop = cluster.getLoop();
+    for (int index = 0; index < deviceCount; index++) {
+      var machine = new ClientMachine(cluster, MACHINE_PREFIX + index, Duration.ofMinutes(2));
+      machines.add(machine);
+      int logIndex = index % cluster.getShape().logCount();
+      devices.add(new Device(cluster, machine, machine.getName(), logIndex, number -> number));
+    }
+    cluster.addEpochListener(_ -> epochCount++);
+  }
+
+  /** Submits appends at random instants, whatever the backlog. */
+  public Period runLoad(int appendsPerSecond, long durationMs) {
+    acknowledgedCount = 0;
+    maxWaitNanos = 0;
+    epochCount = 0;
+    long resendCount = countResends();
+    long connectionCount = countConnections();
+    List<Long> busyNanos = listBusyNanos();
+    long durationNanos = EventLoop.convertMillis(durationMs);
+    scheduleAppend(appendsPerSecond, loop.getNowNanos() + durationNanos);
+    loop.runFor(durationNanos);
+    List<Long> laterBusyNanos = listBusyNanos();
+    long maxBusyNanos = 0;
+    for (int index = 0; index < busyNanos.size(); index++) {
+      maxBusyNanos = Math.max(maxBusyNanos, laterBusyNanos.get(index) - busyNanos.get(index));
+    }
+    return new Period(
+        acknowledgedCount,
+        maxWaitNanos / 1_000_000,
+        devices.stream().mapToLong(Device::getPendingCount).sum(),
+        countResends() - resendCount,
+        countConnections() - connectionCount,
+        epochCount,
+        (double) maxBusyNanos / durationNanos);
+  }
+
+  /** Cuts off all devices while they go on submitting, and then breaks their connections. */
+  public Period runOutage(int appendsPerSecond, long durationMs) {
+    Network network = cluster.getNetwork();
+    Network.Rule outage =
+        network.blockMessages(
+            (from, to, _) -> from.startsWith(MACHINE_PREFIX) || to.startsWith(MACHINE_PREFIX));
+    Period period = runLoad(appendsPerSecond, durationMs);
+    machines.forEach(ClientMachine::resetAllConnections);
+    network.removeRule(outage);
+    return period;
+  }
+
+  private void scheduleAppend(int appendsPerSecond, long endNanos) {
+    long gapNanos = (long) (loop.getRandom().nextExponential() * 1e9 / appendsPerSecond);
+    if (loop.getNowNanos() + gapNanos < endNanos) {
+      loop.schedule(
+          gapNanos,
+          () -> {
+            submitAppend();
+            scheduleAppend(appendsPerSecond, endNanos);
+          });
+    }
+  }
+
+  /** The square gives the busiest hundredth of the devices a tenth of the appends. */
+  private void submitAppend() {
+    double quantile = loop.getRandom().nextDouble();
+    long submitNanos = loop.getNowNanos();
+    devices
+        .get((int) (quantile * quantile * devices.size()))
+        .submitAppend(
+            result -> {
+              if (result.isAcknowledged()) {
+                acknowledgedCount++;
+                maxWaitNanos = Math.max(maxWaitNanos, loop.getNowNanos() - submitNanos);
+              }
+            });
+  }
+
+  private long countResends() {
+    return machines.stream().mapToLong(ClientMachine::getResendCount).sum();
+  }
+
+  private long countConnections() {
+    return machines.stream().mapToLong(ClientMachine::getConnectionCount).sum();
+  }
+
+  private List<Long> listBusyNanos() {
+    return cluster.getNodes().stream()
+        .map(node -> node.isRunning() ? node.getProcess().getBusyNanos() : 0)
+        .toList();
+  }
+}
