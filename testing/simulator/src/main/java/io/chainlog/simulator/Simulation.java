@@ -2,6 +2,7 @@ package io.chainlog.simulator;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.simulator.cluster.CostModel;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
@@ -61,6 +62,11 @@ public final class Simulation {
     EventLoop loop = cluster.getLoop();
     if (loop.drawChance(0.5)) {
       cluster.setMinimumFailureTimeoutNanos(EventLoop.convertMillis(loop.drawLogUniform(2, 100)));
+    }
+    if (loop.drawChance(0.1)) {
+      cluster.setCostModel(
+          CostModel.createMeasuredCosts(loop.getRandom().nextInt(1, 4))
+              .multiplyCosts(loop.getRandom().nextInt(1, 5)));
     }
     cluster.startProcesses();
     var operator = new Operator(cluster);

@@ -13,7 +13,6 @@ import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.runtime.SimulatedProcess;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
-import io.chainlog.storage.StorageOptions;
 import io.chainlog.storage.destruction.DestructionReason;
 import io.chainlog.storage.engine.SharedFileStore;
 import java.io.IOException;
@@ -263,7 +262,8 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
     SimulatedNode machine = cluster.getNode(target.nodeId());
     NodeProcess peer = machine.findProcess();
     if (peer != null && peer.identity.equals(target)) {
-      peer.threads.receivePeerMessage(message, () -> peer.core.handlePeerMessage(identity, message));
+      peer.threads.receivePeerMessage(
+          message, () -> peer.core.handlePeerMessage(identity, message));
     } else if (machine.isPowered() && runtime.isAlive()) {
       cluster
           .getNetwork()

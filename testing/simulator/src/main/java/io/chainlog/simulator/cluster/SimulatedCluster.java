@@ -11,16 +11,16 @@ import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.simulator.invariant.RareStateCounter;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
+import io.chainlog.storage.StorageOptions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.chainlog.storage.StorageOptions;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The machines of one cluster, and the chain table as the controllers have published it. */
 public final class SimulatedCluster {

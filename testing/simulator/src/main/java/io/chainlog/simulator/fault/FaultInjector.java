@@ -154,6 +154,12 @@ public final class FaultInjector {
           timeline.injectTemporarily(
               () -> network.setBandwidth(node.getName(), loop.drawLogUniform(20_000, 2_000_000)),
               () -> network.setBandwidth(node.getName(), 0));
+      case LOW_INBOUND_BANDWIDTH ->
+          timeline.injectTemporarily(
+              () ->
+                  network.setInboundBandwidth(
+                      node.getName(), loop.drawLogUniform(20_000, 2_000_000)),
+              () -> network.setInboundBandwidth(node.getName(), 0));
       case SLOW_PROCESSOR ->
           timeline.injectTemporarily(
               () -> node.setInputCostNanos(loop.drawLogUniform(50_000, 5_000_000)),

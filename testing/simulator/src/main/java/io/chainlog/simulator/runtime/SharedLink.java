@@ -3,7 +3,8 @@ package io.chainlog.simulator.runtime;
 import java.util.ArrayDeque;
 
 /**
- * One direction of a machine's limited bandwidth, which its busy connections share equally, as under TCP.
+ * One direction of a machine's limited bandwidth, which its busy connections share equally, as
+ * under TCP.
  */
 final class SharedLink {
   private static final int QUANTUM_BYTES = 8 << 10;

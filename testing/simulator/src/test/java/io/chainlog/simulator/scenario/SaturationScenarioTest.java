@@ -1,0 +1,80 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.simulator.cluster.CostModel;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.workload.Fleet;
+import io.chainlog.storage.StorageOptions;
+import io.chainlog.testkit.ExpectedFailure;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Hundreds of devices with the client library, on nodes whose work takes processor time. */
+class SaturationScenarioTest extends Scenario {
+  private static final int DEVICE_COUNT = 500;
+
+  /** Appends a second at which the head is saturated if each has its own read and write. */
+  private static final int UNBATCHED_CAPACITY = 2_500;
+
+  private static final int NORMAL_RATE = UNBATCHED_CAPACITY * 6 / 10;
+
+  private Fleet fleet;
+
+  @RepeatedTest(1)
+  void drainsTheBacklogOfAnOutage() {
+    startFleet();
+
+    assertThat(fleet.runOutage(NORMAL_RATE, 3_000).backlogCount()).isGreaterThan(4_000);
+
+    assertThat(fleet.runLoad(NORMAL_RATE, 8_000).backlogCount()).isLessThan(NORMAL_RATE / 2);
+    assertRecovery();
+  }
+
+  @RepeatedTest(1)
+  void lowersTheCostOfAnAppendUnderABacklog() {
+    startFleet();
+
+    Fleet.Period overload = fleet.runLoad(3 * UNBATCHED_CAPACITY, 4_000);
+
+    assertThat(overload.utilization()).isGreaterThan(0.95);
+    assertThat(overload.acknowledgedCount() / 4).isGreaterThan(UNBATCHED_CAPACITY * 3L / 2);
+  }
+
+  @RepeatedTest(1)
+  void replacesAHeadWhoseInboundLinkCannotCarryTheLoad() {
+    startFleet();
+    var narrowHead = getMembers().getFirst();
+
+    network.setInboundBandwidth(narrowHead.getName(), 100_000);
+    fleet.runLoad(NORMAL_RATE, 8_000);
+
+    assertThat(getMembers().getFirst()).isNotEqualTo(narrowHead);
+    assertThat(fleet.runLoad(NORMAL_RATE, 2_000).backlogCount()).isLessThan(NORMAL_RATE / 2);
+  }
+
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "K22", message = "epochs without a fault of a node")
+  void keepsTheChainThroughAReconnectAndAnOverload() {
+    startFleet();
+
+    fleet.runOutage(NORMAL_RATE, 3_000);
+    fleet.runLoad(NORMAL_RATE, 3_000);
+    fleet.runLoad(3 * UNBATCHED_CAPACITY, 2_000);
+
+    assertThat(getChain().epoch()).as("epochs without a fault of a node").isEqualTo(1);
+  }
+
+  private void startFleet() {
+    cluster = new SimulatedCluster(loop, new ClusterShape(4, 3, 1, 3, 2, 200_000, 1_000_000));
+    cluster.setCostModel(CostModel.createMeasuredCosts(1).multiplyCosts(8));
+    cluster.setStorageOptions(
+        new StorageOptions(4 << 20, 2_000, 16 << 20, 350_000, 16 << 20, 1 << 20, 512 << 10));
+    startCluster();
+    // The timeouts fall from their values at startup, and then the devices connect gradually.
+    runFor(6_000);
+    fleet = new Fleet(cluster, DEVICE_COUNT);
+    fleet.runLoad(NORMAL_RATE / 8, 8_000);
+    fleet.runLoad(NORMAL_RATE, 1_000);
+  }
+}
