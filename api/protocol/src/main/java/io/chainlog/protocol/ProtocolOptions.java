@@ -8,18 +8,31 @@ public record ProtocolOptions(int bits) {
   private static final int ENTRY_EXTENSIONS = 1;
   private static final int EXTENDED_RESPONSES = 2;
   private static final int UNDECIDABLE_REQUESTS = 4;
+  private static final int GRANTED_OPTIONS = 8;
 
   /** A node refuses a connection without these, which only the client of release 1.0.0 lacks. */
   public static final ProtocolOptions REQUIRED =
       new ProtocolOptions(ENTRY_EXTENSIONS | EXTENDED_RESPONSES);
 
-  /** A node of release 1.1.0 refuses any further bit. */
-  public static final ProtocolOptions ALL =
+  /** A node of release 1.1.0 refuses any further bit, and the client then connects with these. */
+  public static final ProtocolOptions RELEASE_1_1 =
       new ProtocolOptions(REQUIRED.bits | UNDECIDABLE_REQUESTS);
+
+  public static final ProtocolOptions ALL = new ProtocolOptions(RELEASE_1_1.bits | GRANTED_OPTIONS);
 
   /** Returns whether {@link ErrorCode#REQUEST_UNDECIDABLE} may be sent. */
   public boolean hasUndecidableRequests() {
     return (bits & UNDECIDABLE_REQUESTS) != 0;
+  }
+
+  /** Returns whether {@link Response.Welcome} lists the options that the node has granted. */
+  public boolean hasGrantedOptions() {
+    return (bits & GRANTED_OPTIONS) != 0;
+  }
+
+  /** Returns the options that a node of this release grants to a request for these. */
+  public ProtocolOptions selectKnownOptions() {
+    return new ProtocolOptions(bits & ALL.bits);
   }
 
   public boolean isSupported() {

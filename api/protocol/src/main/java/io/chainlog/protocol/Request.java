@@ -15,9 +15,9 @@ public sealed interface Request {
   /** The first request on a connection, answered by {@link Response.Welcome}. */
   record Hello(int correlationId, int protocolVersion, String credential, ProtocolOptions options)
       implements Request {
-    /** Requests all options. */
+    /** Requests the options that every supported node accepts. */
     public Hello(int correlationId, int protocolVersion, String credential) {
-      this(correlationId, protocolVersion, credential, ProtocolOptions.ALL);
+      this(correlationId, protocolVersion, credential, ProtocolOptions.RELEASE_1_1);
     }
   }
 

@@ -12,10 +12,31 @@ public sealed interface Response {
    *
    * @param topicGeneration log ids that were resolved in a lower one may belong to another topic; a
    *     node closes its connections when the value changes
+   * @param options those of the request that the node has granted
    */
   record Welcome(
-      int correlationId, long clusterId, String nodeId, int maxPayloadBytes, long topicGeneration)
-      implements Response {}
+      int correlationId,
+      long clusterId,
+      String nodeId,
+      int maxPayloadBytes,
+      long topicGeneration,
+      ProtocolOptions options)
+      implements Response {
+    public Welcome(
+        int correlationId,
+        long clusterId,
+        String nodeId,
+        int maxPayloadBytes,
+        long topicGeneration) {
+      this(
+          correlationId,
+          clusterId,
+          nodeId,
+          maxPayloadBytes,
+          topicGeneration,
+          ProtocolOptions.RELEASE_1_1);
+    }
+  }
 
   record Pong(int correlationId) implements Response {}
 

@@ -25,12 +25,13 @@ public final class ResponseCodec {
   private static final int QUERY_RESULT = 74;
   private static final int ADMIN = 75;
   private static final int STOPPING = 76;
+  private static final int WELCOME_WITH_OPTIONS = 77;
 
   private ResponseCodec() {}
 
   /** Returns whether a connection's first response can have {@code messageType}. */
   public static boolean isHandshakeType(int messageType) {
-    return messageType == WELCOME || messageType == REFUSED;
+    return messageType == WELCOME || messageType == WELCOME_WITH_OPTIONS || messageType == REFUSED;
   }
 
   /** Appends the frame of {@link Response.Acknowledged} without an allocation. */
@@ -58,9 +59,16 @@ public final class ResponseCodec {
           .writeInt(entries.batches().size());
       entries.batches().forEach(batch -> output.writeBytes(batch.getBytes()));
     } else if (response instanceof Response.Welcome welcome) {
-      beginFrame(output, WELCOME, correlationId).writeLong(welcome.clusterId());
+      beginFrame(
+              output,
+              welcome.options().hasGrantedOptions() ? WELCOME_WITH_OPTIONS : WELCOME,
+              correlationId)
+          .writeLong(welcome.clusterId());
       writeString(output, welcome.nodeId());
       output.writeInt(welcome.maxPayloadBytes()).writeLong(welcome.topicGeneration());
+      if (welcome.options().hasGrantedOptions()) {
+        output.writeShort(welcome.options().bits());
+      }
     } else if (response instanceof Response.Pong) {
       beginFrame(output, PONG, correlationId);
     } else if (response instanceof Response.Stopping) {
@@ -105,9 +113,14 @@ public final class ResponseCodec {
     int type = frame.readUnsignedByte();
     int id = frame.readInt();
     return switch (type) {
-      case WELCOME ->
+      case WELCOME, WELCOME_WITH_OPTIONS ->
           new Response.Welcome(
-              id, frame.readLong(), readString(frame), frame.readInt(), frame.readLong());
+              id,
+              frame.readLong(),
+              readString(frame),
+              frame.readInt(),
+              frame.readLong(),
+              type == WELCOME ? ProtocolOptions.RELEASE_1_1 : readGrantedOptions(frame));
       case PONG -> new Response.Pong(id);
       case STOPPING -> new Response.Stopping(id);
       case TOPIC -> readTopic(id, frame);
@@ -126,6 +139,16 @@ public final class ResponseCodec {
       case ADMIN -> new Response.Admin(id, readString(frame));
       default -> throw new MalformedDataException("unknown response type=" + type);
     };
+  }
+
+  private static ProtocolOptions readGrantedOptions(ByteBuf frame) {
+
+    var options = new ProtocolOptions(frame.readUnsignedShort());
+    if (!options.hasGrantedOptions()) {
+      throw new MalformedDataException(
+          "Welcome has options=%#x without their own bit".formatted(options.bits()));
+    }
+    return options;
   }
 
   private static void writeRoute(ByteBuf output, LogRoute route) {

@@ -66,7 +66,12 @@ final class MessageSamples {
         Stream.generate(this::createBatch).limit(random.nextInt(3)).toList();
     return List.of(
         new Response.Welcome(
-            id, random.nextLong(), createText(), random.nextInt(), random.nextLong()),
+            id,
+            random.nextLong(),
+            createText(),
+            random.nextInt(),
+            random.nextLong(),
+            random.nextBoolean() ? ProtocolOptions.ALL : ProtocolOptions.RELEASE_1_1),
         new Response.Pong(id),
         new Response.Stopping(id),
         new Response.Topic(

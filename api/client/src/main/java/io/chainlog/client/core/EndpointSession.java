@@ -74,6 +74,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   private boolean hasBeenReady;
   private String nodeId = "";
   private long clusterId;
+  private ProtocolOptions options = ProtocolOptions.RELEASE_1_1;
 
   /** The highest topic generation that this address has shown. */
   private long topicGeneration;
@@ -133,9 +134,16 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   boolean detectRollback(String topic) {
     if (hasGenerationFallen && (rollbackProbe == null || rollbackProbe.isInconclusive())) {
       hasGenerationFallen = false;
-      rollbackProbe = new RollbackProbe(context, address, createHello(), topic, topicGeneration);
+      rollbackProbe =
+          new RollbackProbe(
+              context, address, createHello(ProtocolOptions.RELEASE_1_1), topic, topicGeneration);
     }
     return rollbackProbe != null && rollbackProbe.isRolledBack();
+  }
+
+  /** Returns the options that the node granted in the last handshake. */
+  ProtocolOptions getOptions() {
+    return options;
   }
 
   boolean isReady() {
@@ -492,12 +500,12 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   private void startHandshake() {
     credential = pool.getCredential();
     handshakeStartNanos = context.getNowNanos();
-    handshake = new Handshake(context, address, createHello(), this);
+    handshake = new Handshake(context, address, createHello(ProtocolOptions.ALL), this);
   }
 
-  private Request.Hello createHello() {
+  private Request.Hello createHello(ProtocolOptions requested) {
     return new Request.Hello(
-        CONNECTION_CORRELATION_ID, FrameFormat.PROTOCOL_VERSION, credential, ProtocolOptions.ALL);
+        CONNECTION_CORRELATION_ID, FrameFormat.PROTOCOL_VERSION, credential, requested);
   }
 
   private void cancelHandshake() {
@@ -541,6 +549,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   /** Returns why the node must not be used, or null. */
   private @Nullable ChainlogException checkWelcome(Response.Welcome welcome) {
     nodeId = welcome.nodeId();
+    options = welcome.options();
     clusterId = welcome.clusterId();
     context.clusterId.compareAndSet(0, clusterId);
     if (clusterId == 0) {

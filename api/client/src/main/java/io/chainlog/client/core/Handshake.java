@@ -2,6 +2,7 @@ package io.chainlog.client.core;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Establishes one connection, up to the node's first response. TCP repeats a lost SYN only after a
  * second or more, so a second socket races the first, and is replaced while neither connects. The
  * first socket is kept, because the round trip may be longer than any estimate.
+ *
+ * <p>A node of release 1.1.0 refuses later options, so that refusal causes one more connection
+ * without them.
  */
 final class Handshake {
   /** Receives the first response or the failure, and then the events of that connection. */
@@ -35,7 +39,7 @@ final class Handshake {
 
   private final CoreContext context;
   private final String address;
-  private final Request.Hello hello;
+  private Request.Hello hello;
   private final Listener listener;
   private Socket first;
   private @Nullable Socket second;
@@ -89,6 +93,12 @@ final class Handshake {
     return socket;
   }
 
+  private boolean isRefusalOfLaterOptions(Response response) {
+    return response instanceof Response.Refused refused
+        && refused.code() == ErrorCode.UNSUPPORTED_VERSION
+        && !hello.options().equals(ProtocolOptions.RELEASE_1_1);
+  }
+
   private void closeSecondSocket() {
     if (second != null) {
       second.close();
@@ -139,6 +149,11 @@ final class Handshake {
       }
       if (hasResponse) {
         listener.handleResponse(response);
+      } else if (isRefusalOfLaterOptions(response)) {
+        close();
+        hello =
+            new Request.Hello(hello.correlationId(), hello.protocolVersion(), hello.credential());
+        first = openSocket(SECOND_ATTEMPT_DELAY_NANOS);
       } else {
         hasResponse = true;
         listener.handleFirstResponse(this, response);

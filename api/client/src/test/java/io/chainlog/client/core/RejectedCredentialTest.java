@@ -17,6 +17,7 @@ import io.chainlog.client.testing.FakeCluster;
 import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.Request;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -228,6 +229,18 @@ class RejectedCredentialTest {
 
       assertThat(network.awaitResult(client.getRoutes(LOG.topic()))).isNotEmpty();
     }
+  }
+
+  @Test
+  void connectsAgainWithoutTheOptionsThatANodeRefuses() {
+    cluster.script =
+        request ->
+            request instanceof Request.Hello hello
+                    && !hello.options().equals(ProtocolOptions.RELEASE_1_1)
+                ? refuseRequest(request, ErrorCode.UNSUPPORTED_VERSION)
+                : null;
+
+    assertThat(network.awaitResult(createClient(HEAD).getRoutes(LOG.topic()))).isNotEmpty();
   }
 
   private ClientCore createClient(String bootstrap) {

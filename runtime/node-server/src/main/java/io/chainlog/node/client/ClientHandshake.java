@@ -117,8 +117,7 @@ final class ClientHandshake extends ByteToMessageDecoder {
             security.authenticateClient(hello.credential()),
             keyGeneration,
             runtime.topicGeneration().get(),
-            hello.options(),
-            runtime.config().maxPayloadBytes());
+hello.options().selectKnownOptions(),            runtime.config().maxPayloadBytes());
     finishHandshake();
     successHandler.accept(
         session,
@@ -127,7 +126,7 @@ final class ClientHandshake extends ByteToMessageDecoder {
             runtime.clusterId().get(),
             runtime.identity().nodeId(),
             session.maxPayloadBytes(),
-            session.topicGeneration()));
+            session.topicGeneration(), session.options()));
   }
 
   private void refuseConnection(ChannelHandlerContext context, ErrorCode code, String message) {
