@@ -45,6 +45,11 @@ public final class LogEntry {
     return batch.getEpoch();
   }
 
+  /** Returns the batch in which this entry arrived. For the archiver; not a supported API. */
+  public RecordBatch getBatch() {
+    return batch;
+  }
+
   /** Returns all entries of the batch in which this entry arrived, which has no partial group. */
   public List<LogEntry> listBatchEntries() {
     var entries = new ArrayList<LogEntry>();

@@ -5,6 +5,7 @@ import java.util.regex.Pattern;
 
 /** The message of {@link ErrorCode#OFFSET_LOST}. */
 public final class LostRangeMessage {
+  private static final Pattern FIRST_OFFSET = Pattern.compile("offsets (\\d+) to ");
   private static final Pattern NEXT_OFFSET = Pattern.compile("nextOffset=(\\d+)");
 
   private LostRangeMessage() {}
@@ -20,9 +21,18 @@ public final class LostRangeMessage {
 
   /** Returns the offset at which a reader can continue. */
   public static long parseNextOffset(String message) {
-    Matcher matcher = NEXT_OFFSET.matcher(message);
+    return parseOffset(NEXT_OFFSET, message);
+  }
+
+  /** Returns the first offset of the lost range. */
+  public static long parseFirstOffset(String message) {
+    return parseOffset(FIRST_OFFSET, message);
+  }
+
+  private static long parseOffset(Pattern pattern, String message) {
+    Matcher matcher = pattern.matcher(message);
     if (!matcher.find()) {
-      throw new MalformedDataException("no nextOffset in message=" + message);
+      throw new MalformedDataException("no lost range in message=" + message);
     }
     return Long.parseLong(matcher.group(1));
   }

@@ -30,7 +30,8 @@ public record TopicDescriptor(
     @JsonProperty(defaultValue = "false") boolean ageLimitSuspended,
     @JsonProperty(defaultValue = "\"CRC32C\"") KeyHashType keyHash,
     @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable OffsetReservation reservation,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) int minSites) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) int minSites,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) ArchiveSettings archive) {
   @JsonCreator
   public TopicDescriptor {}
 
@@ -53,7 +54,8 @@ public record TopicDescriptor(
         false,
         KeyHashType.CRC32C,
         null,
-        0);
+        0,
+        ArchiveSettings.NONE);
   }
 
   /** Returns an id below 2^53, which JSON parsers that use doubles read exactly. */
@@ -73,7 +75,24 @@ public record TopicDescriptor(
         ageLimitSuspended,
         keyHash,
         reservation,
-        minSites);
+        minSites,
+        archive);
+  }
+
+  public TopicDescriptor withArchive(ArchiveSettings value) {
+    return new TopicDescriptor(
+        name,
+        topicId,
+        logIds,
+        chainLength,
+        minChainLength,
+        retentionBytes,
+        retentionMs,
+        ageLimitSuspended,
+        keyHash,
+        reservation,
+        minSites,
+        value);
   }
 
   public TopicDescriptor withChainLength(int length, int minLength) {
@@ -88,7 +107,8 @@ public record TopicDescriptor(
         ageLimitSuspended,
         keyHash,
         reservation,
-        minSites);
+        minSites,
+        archive);
   }
 
   public TopicDescriptor withMinSites(int value) {
@@ -103,7 +123,8 @@ public record TopicDescriptor(
         ageLimitSuspended,
         keyHash,
         reservation,
-        value);
+        value,
+        archive);
   }
 
   public TopicDescriptor withKeyHash(KeyHashType value) {
@@ -118,7 +139,8 @@ public record TopicDescriptor(
         ageLimitSuspended,
         value,
         reservation,
-        minSites);
+        minSites,
+        archive);
   }
 
   public TopicDescriptor withRetention(long bytes, long ageMs) {
@@ -133,7 +155,8 @@ public record TopicDescriptor(
         false,
         keyHash,
         reservation,
-        minSites);
+        minSites,
+        archive);
   }
 
   public TopicDescriptor withReservation(@Nullable OffsetReservation value) {
@@ -148,7 +171,8 @@ public record TopicDescriptor(
         ageLimitSuspended,
         keyHash,
         value,
-        minSites);
+        minSites,
+        archive);
   }
 
   /** Returns the offset at which each log starts, above those of deleted topics of this name. */
@@ -172,6 +196,7 @@ public record TopicDescriptor(
         true,
         keyHash,
         reservation,
-        minSites);
+        minSites,
+        archive);
   }
 }

@@ -41,6 +41,7 @@ public final class LogEditor {
   private boolean outOfSpace;
   private @Nullable LogPosition referencePosition;
   private @Nullable ReplicaMove move;
+  private @Nullable ArchiveProgress archive;
 
   LogEditor(LogRecord log) {
     var chain = log.chain();
@@ -62,6 +63,7 @@ public final class LogEditor {
     trimOffset = chain.trimOffset();
     referencePosition = log.referencePosition();
     move = log.move();
+    archive = log.archive();
     lossPreviewEpoch = log.lossPreviewEpoch();
     lossPreviewPosition = log.lossPreviewPosition();
   }
@@ -253,6 +255,11 @@ public final class LogEditor {
     return this;
   }
 
+  public LogEditor setArchive(ArchiveProgress value) {
+    archive = value;
+    return this;
+  }
+
   public LogEditor setMove(@Nullable ReplicaMove value) {
     move = value;
     return this;
@@ -303,6 +310,7 @@ public final class LogEditor {
         List.copyOf(dataLosses),
         List.copyOf(copyTargets.values()),
         lossPreviewEpoch,
-        lossPreviewPosition);
+        lossPreviewPosition,
+        archive);
   }
 }

@@ -3,10 +3,12 @@ package io.chainlog.controller.state;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.RepairOrders;
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     time
  * @param lossPreviewEpoch the fenced epoch of the last unconfirmed preview of a lost end, or 0
  * @param lossPreviewPosition where that preview resumed the log, or null
+ * @param archive null until an archiver reports
  */
 public record LogRecord(
     String topic,
@@ -34,7 +37,8 @@ public record LogRecord(
     List<DataLoss> dataLosses,
     @JsonProperty(defaultValue = "[]") List<CopyTarget> copyTargets,
     @JsonProperty(defaultValue = "0") long lossPreviewEpoch,
-    @JsonProperty(defaultValue = "null") @Nullable LogPosition lossPreviewPosition) {
+    @JsonProperty(defaultValue = "null") @Nullable LogPosition lossPreviewPosition,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable ArchiveProgress archive) {
 
   /** Returns an empty log. */
   public static LogRecord createLog(
@@ -62,6 +66,7 @@ public record LogRecord(
         List.of(),
         List.of(),
         0,
+        null,
         null);
   }
 
