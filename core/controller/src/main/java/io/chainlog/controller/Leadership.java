@@ -12,6 +12,7 @@ import io.chainlog.controller.admin.AdminOutcome;
 import io.chainlog.controller.admin.AdminPlanner;
 import io.chainlog.controller.admin.HaltOperations;
 import io.chainlog.controller.admin.MaintenanceOperations;
+import io.chainlog.controller.admin.MinSitesRules;
 import io.chainlog.controller.admin.RequestCounts;
 import io.chainlog.controller.admin.StaleStateGuard;
 import io.chainlog.controller.admin.StatusBuilder;
@@ -460,6 +461,7 @@ final class Leadership {
           nowMs);
       if (!guard.isHalted()) {
         submitIfIdle(viewPropagation().planChanges(), nowMs);
+        submitIfIdle(MinSitesRules.planDefaults(state), nowMs);
       }
       delayedCalls.runDueActions(nowMs);
       if (clock.getEstimate().hostCount() > 0) {

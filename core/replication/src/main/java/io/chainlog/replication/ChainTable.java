@@ -171,6 +171,12 @@ public final class ChainTable {
     return chains.get(logId);
   }
 
+  /** Returns the node's site label, or an empty string. */
+  public String getSite(String nodeId) {
+    NodeDescriptor node = findNode(nodeId);
+    return node == null ? "" : node.site();
+  }
+
   public @Nullable NodeDescriptor findNode(String nodeId) {
     return nodes.get(nodeId);
   }

@@ -291,7 +291,7 @@ class StatusPageTest {
 
   private static NodeStatus createNode(String id, NodeStatus.State state, String httpAddress) {
     return new NodeStatus(
-        id, "h:1", state, httpAddress, "", "", 0, 0, 0, 0, 0, false, NodeDelay.UNKNOWN, 0);
+        id, "h:1", state, httpAddress, "", "", 0, 0, 0, 0, 0, false, NodeDelay.UNKNOWN, 0, "");
   }
 
   private void setStatus(List<LogStatus> logs, List<Reconfiguration> changes, String... warnings) {

@@ -2,6 +2,7 @@ package io.chainlog.controller.admin;
 
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.LogStatus.State;
 import io.chainlog.controller.planning.ChainHealth;
 import io.chainlog.controller.planning.ChainView;
@@ -11,6 +12,7 @@ import io.chainlog.controller.planning.Placement;
 import io.chainlog.controller.planning.RecoveryPlanner;
 import io.chainlog.controller.planning.ReplicaView;
 import io.chainlog.controller.planning.SpaceLedger;
+import io.chainlog.controller.planning.Vacancies;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +29,27 @@ record Diagnosis(State state, String reason, String resolution) {
   private static final String ADD_NODE = "start or add a node";
 
   static Diagnosis diagnoseLog(ChainHealth health, Placement placement) {
+    return diagnoseRepair(health, placement).addSiteAdvice(health, placement);
+  }
+
+  /** A node in a site that the chain has would not end the wait. */
+  private Diagnosis addSiteAdvice(ChainHealth health, Placement placement) {
+    ChainView view = health.getView();
+    List<ReplicaView> members = health.getWorkingMembers();
+    if (state != State.WAITING
+        || members.stream().noneMatch(member -> member.node().isLive())
+        || view.countMissingSites(placement.listCandidates(view).toList()) == 0) {
+      return this;
+    }
+    TopicDescriptor topic = view.topic();
+    return new Diagnosis(
+        state,
+        "%s; min_sites is %d, and nodes are up in fewer sites".formatted(reason, topic.minSites()),
+        "start a node in another site, or give up the protection against a site's loss: chainlog topic set-chain-length %s %d --min-sites %d"
+            .formatted(topic.name(), topic.chainLength(), topic.minSites() - 1));
+  }
+
+  private static Diagnosis diagnoseRepair(ChainHealth health, Placement placement) {
     Diagnosis diagnosis = diagnoseChain(health);
     if (diagnosis.resolution.contains(ADD_NODE)) {
       List<NodeView> witnesses =
@@ -46,6 +69,7 @@ record Diagnosis(State state, String reason, String resolution) {
       return diagnosis.addSpaceAdvice(view);
     }
     SpaceLedger space = placement.getSpace();
+    Vacancies vacancies = health.createVacancies();
     List<String> retainedIds = selectIds(health.getRetainedMembers(), _ -> true);
     ReplicaView best =
         placement
@@ -55,6 +79,7 @@ record Diagnosis(State state, String reason, String resolution) {
                     !retainedIds.contains(candidate.getId())
                         && !candidate.isDiverged()
                         && !view.isServing(candidate)
+                        && vacancies.acceptsReplica(candidate)
                         && !candidate.node().node().draining())
             .min(Comparator.comparingLong(candidate -> space.computeMissingBytes(view, candidate)))
             .orElse(null);

@@ -1,5 +1,6 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.cluster.SiteLabels;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.DurationFormat;
@@ -160,17 +161,26 @@ public final class MaintenanceOperations {
       } else if (stopped.stream().anyMatch(node -> NodeOperations.isNeeded(view, node))
           && !view.isQuorum(remaining)) {
         reasons.add(
-            "Log %s would have %d serving members, and min_chain_length is %d.%s"
+            "Log %s would have %s.%s"
                 .formatted(
                     view.log().formatName(),
-                    remaining.size(),
-                    view.topic().minChainLength(),
+                    formatShortfall(view, remaining),
                     grantedIds.isEmpty()
                         ? formatDiagnosis(view)
                         : " Nodes %s are in maintenance.".formatted(grantedIds)));
       }
     }
     return reasons;
+  }
+
+  private static String formatShortfall(ChainView view, List<ReplicaView> members) {
+    return members.size() < view.topic().minChainLength()
+        ? "%d serving members, and min_chain_length is %d"
+            .formatted(members.size(), view.topic().minChainLength())
+        : "serving members in %d sites, and min_sites is %d"
+            .formatted(
+                SiteLabels.countSites(members.stream().map(ReplicaView::getSite)),
+                view.topic().minSites());
   }
 
   private static String formatDiagnosis(ChainView view) {

@@ -72,6 +72,7 @@ public final class StatusBuilder {
     clockSkewsMs = clock.measureSkewsMs(nowMs);
     warnings.addAll(clock.findWarnings(nowMs).values());
     warnings.addAll(new TablePropagation(state, observer, nowMs).listWarnings());
+    warnings.addAll(SiteWarnings.listWarnings(state, nodes));
     state.getTopics().stream()
         .filter(TopicDescriptor::ageLimitSuspended)
         .map(RetentionRules::formatSuspension)
@@ -135,7 +136,8 @@ public final class StatusBuilder {
         node.getFreeDiskBytes(),
         node.isDiskFull(),
         node.getDelay(),
-        clockSkewsMs.getOrDefault(node.getId(), 0L));
+        clockSkewsMs.getOrDefault(node.getId(), 0L),
+        descriptor.site());
   }
 
   private NodeStatus.State classifyNode(NodeView node) {

@@ -91,7 +91,11 @@ public final class StatusWarnings {
   /** Returns the logs with two members that have the same rack or host label. */
   public static List<LogStatus> listColocatedLogs(List<NodeStatus> nodes, List<LogStatus> logs) {
     Map<String, String> racks =
-        nodes.stream().collect(Collectors.toMap(NodeStatus::id, NodeStatus::rack));
+        nodes.stream()
+            .collect(
+                Collectors.toMap(
+                    NodeStatus::id,
+                    node -> node.rack().isEmpty() ? "" : node.site() + "/" + node.rack()));
     Map<String, String> hosts =
         nodes.stream().collect(Collectors.toMap(NodeStatus::id, NodeStatus::host));
     return logs.stream().filter(log -> sharesLabel(log, racks) || sharesLabel(log, hosts)).toList();
@@ -110,7 +114,7 @@ public final class StatusWarnings {
     return nodes.stream().filter(filter).map(NodeStatus::id).toList();
   }
 
-  private static void addWarning(
+  static void addWarning(
       List<String> warnings, String condition, List<String> names, String remedy) {
     if (!names.isEmpty()) {
       int listedCount = Math.min(names.size(), MAX_NAME_COUNT);

@@ -43,7 +43,12 @@ public final class TopicOperations {
                 request.minChainLength(),
                 request.retentionBytes(),
                 request.retentionMs())
-            .withKeyHash(request.keyHash());
+            .withKeyHash(request.keyHash())
+            .withMinSites(
+                existing != null && request.minSites() == 0
+                    ? existing.minSites()
+                    : MinSitesRules.chooseForNewTopic(
+                        request.minSites(), request.minChainLength(), state));
     if (existing != null && existing.ageLimitSuspended()) {
       topic = topic.suspendAgeLimit();
     }
@@ -61,11 +66,12 @@ public final class TopicOperations {
           "a cluster has at most %d logs, and this one has %d".formatted(MAX_LOGS, logCount));
     }
     checkNodeCount(request.chainLength(), placement);
+    MinSitesRules.checkAvailableSites(topic.minSites(), placement);
     var changes = new ArrayList<Change>();
     changes.add(new Change.PutTopic(topic));
     long firstEpoch = state.getSettings().restore().baseEpoch() + 1;
     for (int logId : topic.logIds()) {
-      List<NodeIdentity> members = placement.placeChain(logId, topic.chainLength());
+      List<NodeIdentity> members = placement.placeChain(logId, topic);
       changes.add(
           new Change.PutLog(
               LogRecord.createLog(topic.name(), logId - firstLogId, logId, firstEpoch, members),
@@ -119,13 +125,21 @@ public final class TopicOperations {
                 .formatted(view.log().formatName(), memberCount, request.minChainLength()));
       }
     }
-    TopicDescriptor next = topic.withChainLength(request.chainLength(), request.minChainLength());
+    TopicDescriptor next =
+        topic
+            .withChainLength(request.chainLength(), request.minChainLength())
+            .withMinSites(
+                MinSitesRules.chooseForExistingTopic(
+                    request.minSites(), request.minChainLength(), topic, views));
     long byteCount = Math.abs(addedCount) * views.stream().mapToLong(ChainView::getLogBytes).sum();
     return AdminOutcome.createResult(
         request.preview(),
         List.of(new Change.PutTopic(next)),
         List.of(
-            formatTopic(next),
+            formatTopic(next)
+                + (topic.minSites() > 1 && next.minSites() <= 1
+                    ? " The loss of a site can then lose acknowledged entries."
+                    : ""),
             "%d replicas with %d bytes are %s."
                 .formatted(
                     Math.abs(addedCount) * views.size(),
@@ -196,12 +210,13 @@ public final class TopicOperations {
     if (topic.retentionMs() > 0) {
       limits.add("older than " + DurationFormat.formatMillis(topic.retentionMs()));
     }
-    return "Topic %s has %d logs on chains of %d (at least %d), and %s."
+    return "Topic %s has %d logs on chains of %d (at least %d%s), and %s."
         .formatted(
             topic.name(),
             topic.logIds().size(),
             topic.chainLength(),
             topic.minChainLength(),
+            topic.minSites() > 1 ? ", in %d sites".formatted(topic.minSites()) : "",
             limits.isEmpty()
                 ? "keeps all entries"
                 : "deletes entries " + String.join(" or ", limits));

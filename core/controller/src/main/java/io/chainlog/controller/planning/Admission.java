@@ -35,6 +35,8 @@ final class Admission {
     return listLearners(view, others, Severity.LATE).stream()
         .filter(learner -> learner.hasAllEntries() && learner.node().isAvailable())
         .filter(learner -> Placement.countSharedDomains(learner.node(), nodes) <= sharedDomainCount)
+        .filter(
+            learner -> view.countMissingSites(others) == 0 || view.addsMissingSite(others, learner))
         .toList();
   }
 

@@ -10,16 +10,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restores distinct hosts and racks, and evens out heads and replicas. Each step lowers the number
- * of shared domains, or keeps it and moves a replica or head to a node that has at least two fewer,
- * which lowers the sum of the squared counts. So the steps end and never oscillate.
+ * Restores distinct sites, hosts and racks, and evens out heads and replicas. Each step lowers the
+ * number of shared domains, or keeps it and moves a replica or head to a node that has at least two
+ * fewer, which lowers the sum of the squared counts. So the steps end and never oscillate.
  */
 public final class Balancer {
   private Balancer() {}
 
   /**
-   * Returns a move out of a shared host or rack, a move back to a node that still holds most of the
-   * log, a head handover, or null.
+   * Returns a move out of a shared site, host or rack, a move back to a node that still holds most
+   * of the log, a head handover, or null.
    */
   public static Change.@Nullable PutLog planStep(ChainView view, Placement placement) {
     if (!isMovable(view)) {
@@ -91,7 +91,11 @@ public final class Balancer {
     List<NodeView> members = listMemberNodes(view);
     for (NodeView source : members.reversed()) {
       List<NodeView> peers = listPeers(members, source);
-      int cost = Placement.countSharedDomains(source, peers);
+      // A missing label moves nothing, or labelling a cluster node by node would move everything.
+      int cost =
+          source.getSite().isEmpty()
+              ? Placement.countSharedDomains(source, peers)
+              : Placement.computeDomainCost(source, peers);
       ReplicaView target =
           cost == 0
               ? null
@@ -101,7 +105,7 @@ public final class Balancer {
                   placement
                       .listCandidates(view)
                       .filter(
-                          candidate -> Placement.countSharedDomains(candidate.node(), peers) < cost)
+                          candidate -> Placement.computeDomainCost(candidate.node(), peers) < cost)
                       .filter(
                           candidate ->
                               candidate.node().isSteady()
@@ -137,14 +141,14 @@ public final class Balancer {
     // On a tie the tail moves, because moving a head makes clients send again.
     for (NodeView source : members.stream().sorted(byLoad).toList().reversed()) {
       List<NodeView> peers = listPeers(members, source);
-      int maxCost = Placement.countSharedDomains(source, peers);
+      int maxCost = Placement.computeDomainCost(source, peers);
       ReplicaView target =
           targets.stream()
               .filter(
                   candidate ->
                       loads.countReplicas(candidate.getId())
                           <= loads.countReplicas(source.getId()) - 2)
-              .filter(candidate -> Placement.countSharedDomains(candidate.node(), peers) <= maxCost)
+              .filter(candidate -> Placement.computeDomainCost(candidate.node(), peers) <= maxCost)
               .filter(candidate -> isTarget(view, candidate, placement))
               .filter(candidate -> leavesHeadroom(view, candidate, source, placement))
               .min(Comparator.comparing(ReplicaView::node, byLoad))

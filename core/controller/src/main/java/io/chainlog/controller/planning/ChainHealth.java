@@ -110,13 +110,24 @@ public final class ChainHealth {
     return listWritableMembers().size();
   }
 
-  /** Returns how many members should join. Replacements make a chain at most one member longer. */
+  /**
+   * Returns how many members should join. Replacements make a chain at most one member longer,
+   * unless it lacks a site.
+   */
   public int countMissingMembers() {
     int chainLength = view.topic().chainLength();
+    List<ReplicaView> retained = getRetainedMembers();
+    List<ReplicaView> writable = listWritableMembers();
     return Math.max(
-        0,
-        Math.min(
-            chainLength - getRetainedMembers().size(), chainLength + 1 - countWritableMembers()));
+        view.countMissingSites(retained.size() >= chainLength ? retained : writable),
+        Math.min(chainLength - retained.size(), chainLength + 1 - writable.size()));
+  }
+
+  /** Returns the positions for learners. */
+  public Vacancies createVacancies() {
+    return view.log().isFenced()
+        ? Vacancies.createForRecovery(view, workingMembers)
+        : new Vacancies(view, listWritableMembers(), getRetainedMembers(), countMissingMembers());
   }
 
   /** Returns whether too few members are left to commit. */
@@ -124,12 +135,22 @@ public final class ChainHealth {
     return !view.isQuorum(listWritableMembers());
   }
 
-  /** Returns whether {@code candidate} would have much less to copy than a present member. */
+  /**
+   * Returns whether {@code candidate} would have much less to copy than a member that it can
+   * replace.
+   */
   public boolean savesCopying(ReplicaView candidate) {
-
-    return getRetainedMembers().stream()
+    List<ReplicaView> retained = getRetainedMembers();
+    return retained.stream()
         .filter(member -> !view.isServing(member))
-        .anyMatch(member -> view.hasLessToCopy(candidate, member));
+        .filter(member -> view.hasLessToCopy(candidate, member))
+        .anyMatch(
+            member ->
+                view.countMissingSites(
+                        retained.stream()
+                            .map(other -> other.isSameNode(member) ? candidate : other)
+                            .toList())
+                    == 0);
   }
 
   /** Returns whether two other replicas of a busy log report at least {@code slowness}. */

@@ -75,7 +75,7 @@ final class ChainPlanner {
         && view.topic().minChainLength() > 1
         && view.isHead(members.getFirst())
         && !members.getFirst().avoided()
-        && learners.stream().noneMatch(view::isReadyToJoin)
+        && !view.hasUsefulReadyLearner(members.getFirst())
         && learners.stream().filter(view::isStalledLearner).count() >= 2
         && learners.stream()
             .filter(view::isStalledLearner)
@@ -202,7 +202,7 @@ final class ChainPlanner {
   }
 
   private void admitLearners() {
-    int missingMemberCount = health.countMissingMembers();
+    Vacancies vacancies = health.createVacancies();
     List<ReplicaView> retainedMembers = health.getRetainedMembers();
     List<ReplicaView> readyLearners =
         Admission.listLearners(view, retainedMembers, getAdmissionLimit()).stream()
@@ -212,10 +212,10 @@ final class ChainPlanner {
             .sorted(Comparator.comparing(learner -> learner.node().isDiskFull()))
             .toList();
     for (ReplicaView learner : readyLearners) {
-      if (missingMemberCount > 0
+      if (vacancies.tryFill(learner)
           || (!hasJoined && health.savesCopying(learner))
           || (isNeededForReads(learner) && countMembers(ReplicaView::hasAllEntries) == 0)) {
-        missingMemberCount--;
+
         hasJoined = true;
         members.add(learner);
         reasons.add(
@@ -255,10 +255,12 @@ final class ChainPlanner {
       ReplicaView surplus =
           members.subList(1, members.size()).reversed().stream()
               .filter(this::isRetained)
+              .filter(member -> view.countMissingSites(listOthers(member, this::isRetained)) == 0)
               .filter(member -> !isLastCopy(member) && !isNeededForMaintenance(member))
               .max(
-                  Comparator.comparingLong(
-                      m -> m.hasAllEntries() ? -1 : view.estimateBytesToCopy(m)))
+                  Comparator.<ReplicaView>comparingLong(
+                          m -> m.hasAllEntries() ? -1 : view.estimateBytesToCopy(m))
+                      .thenComparing(this::sharesSite))
               .orElse(null);
       if (surplus == null) {
         return;
@@ -270,14 +272,15 @@ final class ChainPlanner {
 
   /** Returns whether the other members make a full chain with enough whole copies. */
   private boolean isReplaced(ReplicaView leaving) {
-    Predicate<ReplicaView> remains =
-        member ->
-            !member.getId().equals(leaving.getId())
-                && health.getRemovalPriority(member) != RemovalPriority.IMMEDIATE;
+    List<ReplicaView> remaining =
+        listOthers(
+            leaving, member -> health.getRemovalPriority(member) != RemovalPriority.IMMEDIATE);
     return !isNeededForMaintenance(leaving)
-        && countMembers(remains) >= view.topic().chainLength()
-        && countMembers(remains.and(view::isServing).and(ReplicaView::hasAllEntries))
-            >= countRequiredCopies(leaving);
+        && remaining.size() >= view.topic().chainLength()
+        && view.isQuorum(remaining)
+        && replacesCopy(
+            remaining.stream().filter(view::isServing).filter(ReplicaView::hasAllEntries).toList(),
+            leaving);
   }
 
   /**
@@ -295,6 +298,11 @@ final class ChainPlanner {
             .allMatch(other -> health.getRemovalPriority(other) == RemovalPriority.IMMEDIATE);
   }
 
+  private boolean sharesSite(ReplicaView member) {
+    return listOthers(member, this::isRetained).stream()
+        .anyMatch(other -> other.getSite().equals(member.getSite()));
+  }
+
   private boolean isLastCopy(ReplicaView member) {
     return member.hasAllEntries() && countMembers(ReplicaView::hasAllEntries) == 1;
   }
@@ -308,15 +316,16 @@ final class ChainPlanner {
         && !view.isQuorum(listOthers(leaving, member -> !member.node().isInMaintenance()));
   }
 
-  private int countRequiredCopies(ReplicaView leaving) {
+  private boolean replacesCopy(List<ReplicaView> complete, ReplicaView leaving) {
     NodeView node = leaving.node();
     if (!view.isServing(leaving) || !node.isLive()) {
-      return 0;
+      return true;
     }
     // A slow member keeps its replica until the chain is whole, so it need not wait for the copy.
-    return health.isSlow(leaving, Slowness.PRESENT) && !node.node().draining()
-        ? view.topic().minChainLength()
-        : view.topic().chainLength();
+    boolean isSlow = health.isSlow(leaving, Slowness.PRESENT) && !node.node().draining();
+    return isSlow
+        ? complete.size() >= view.topic().minChainLength()
+        : complete.size() >= view.topic().chainLength() && view.isQuorum(complete);
   }
 
   private boolean isRetained(ReplicaView member) {

@@ -6,6 +6,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.SiteLabels;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.controller.state.CopyTarget;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /**
  * The whole input of the decisions about one log.
@@ -134,19 +136,50 @@ public record ChainView(
                 .isAtLeast(Suspicion.Severity.STALLED));
   }
 
-  /** Returns whether the epoch is active on a full chain of live members with the whole log. */
+  /**
+   * Returns whether the epoch is active on a full chain of live members with the whole log, in at
+   * least {@code minSites} sites.
+   */
   public boolean isFullyReplicated() {
+    List<ReplicaView> complete = listCompleteMembers();
     return log.isActive()
-        && getRegisteredMembers().stream()
-                .filter(member -> member.node().isLive() && isServing(member))
-                .filter(member -> member.hasAllEntries() && !member.isDiverged())
-                .count()
-            >= topic.chainLength();
+        && complete.size() >= topic.chainLength()
+        && countMissingSites(complete) == 0;
+  }
+
+  /** Returns the live, serving members that hold the whole log. */
+  public List<ReplicaView> listCompleteMembers() {
+    return getRegisteredMembers().stream()
+        .filter(member -> member.node().isLive() && isServing(member))
+        .filter(member -> member.hasAllEntries() && !member.isDiverged())
+        .toList();
   }
 
   /** Returns whether an epoch of {@code members} may commit. */
   public boolean isQuorum(Collection<ReplicaView> members) {
-    return members.size() >= topic.minChainLength();
+    return members.size() >= topic.minChainLength() && countMissingSites(members) == 0;
+  }
+
+  /** Returns how many more sites {@code holders} need to span {@code minSites}. */
+  public int countMissingSites(Collection<ReplicaView> holders) {
+    return SiteLabels.countMissingSites(
+        topic.minSites(), holders.stream().map(ReplicaView::getSite));
+  }
+
+  boolean addsMissingSite(Collection<ReplicaView> holders, ReplicaView candidate) {
+    return countMissingSites(Stream.concat(holders.stream(), Stream.of(candidate)).toList())
+        < countMissingSites(holders);
+  }
+
+  /**
+   * Returns whether a learner is ready that brings the first member closer to a quorum. One in its
+   * own site shows nothing about its links to other sites.
+   */
+  boolean hasUsefulReadyLearner(ReplicaView firstMember) {
+    List<ReplicaView> members = List.of(firstMember);
+    return getRegisteredLearners().stream()
+        .filter(this::isReadyToJoin)
+        .anyMatch(learner -> countMissingSites(members) == 0 || addsMissingSite(members, learner));
   }
 
   /** Returns whether the head or the reference, which learners follow, is up. */

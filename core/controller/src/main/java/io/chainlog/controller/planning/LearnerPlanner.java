@@ -80,11 +80,8 @@ final class LearnerPlanner {
       // No learner can become ready, so another choice would only cost a command.
       return learners;
     }
-    if (view.log().isFenced()) {
-      return recruitLearners(learners, view.topic().chainLength() - 1);
-    }
-    if (health.countMissingMembers() > 0) {
-      return recruitLearners(learners, health.countMissingMembers());
+    if (view.log().isFenced() || health.countMissingMembers() > 0) {
+      return recruitLearners(learners);
     }
     // Until the epoch is active, the members may still report a failed one again.
     if (!view.log().isActive() || learners.stream().anyMatch(LearnerPlanner::isNewLearner)) {
@@ -136,10 +133,10 @@ final class LearnerPlanner {
         .ifPresent(learners::add);
   }
 
-  private List<ReplicaView> recruitLearners(List<ReplicaView> learners, int missingMemberCount) {
+  private List<ReplicaView> recruitLearners(List<ReplicaView> learners) {
     long stalledCount = learners.stream().filter(view::isStalledLearner).count();
-    long missingCount =
-        missingMemberCount - learners.stream().filter(this::isExpectedToJoin).count();
+    Vacancies vacancies = health.createVacancies();
+    learners.stream().filter(this::isExpectedToJoin).forEach(vacancies::tryFill);
     var chosen = new ArrayList<ReplicaView>();
     for (ReplicaView learner : learners) {
       if (view.isStalledLearner(learner) && stalledCount > MAX_STALLED_LEARNERS) {
@@ -148,13 +145,15 @@ final class LearnerPlanner {
         chosen.add(learner);
       }
     }
-    while (missingCount > 0 && !placement.isExhausted()) {
-      ReplicaView candidate = findCandidate(chosen);
+    while (!vacancies.isEmpty() && !placement.isExhausted()) {
+      ReplicaView candidate = findCandidate(chosen, vacancies);
       if (candidate == null) {
         break;
       }
       chosen.add(candidate);
-      missingCount -= canFillVacancy(candidate) ? 1 : 0;
+      if (canFillVacancy(candidate)) {
+        vacancies.tryFill(candidate);
+      }
       placement.recordReplica(view, candidate.node());
     }
     return chosen;
@@ -175,7 +174,7 @@ final class LearnerPlanner {
                 .isAtLeast(Suspicion.Severity.STALLED));
   }
 
-  private @Nullable ReplicaView findCandidate(List<ReplicaView> learners) {
+  private @Nullable ReplicaView findCandidate(List<ReplicaView> learners, Vacancies vacancies) {
     var peers = new ArrayList<NodeView>();
     learners.forEach(learner -> peers.add(learner.node()));
     health.getRetainedMembers().forEach(member -> peers.add(member.node()));
@@ -195,7 +194,8 @@ final class LearnerPlanner {
         (allowsSpare || allowsIdleNode
                 ? placement.listCandidates(view)
                 : view.replicas().values().stream())
-            .filter(candidate -> isCandidate(candidate, peers))
+            .filter(
+                candidate -> isCandidate(candidate, peers) && vacancies.acceptsReplica(candidate))
             // A stalled learner that this decision drops must not be its own replacement.
             .filter(candidate -> !view.getChain().learners().contains(candidate.getIdentity()))
             .filter(
@@ -224,15 +224,15 @@ final class LearnerPlanner {
     if (!isPlanned) {
       return best;
     }
-    // A planned copy waits for its turn on a node before it takes a worse rack or host.
-    int maxCost = Placement.countSharedDomains(best.node(), peers);
+    // A planned copy waits for its turn on a node before it takes a worse site, host or rack.
+    int maxCost = Placement.computeDomainCost(best.node(), peers);
     return placement.chooseReplica(
         view,
         peers,
         candidates.stream()
             .filter(
                 candidate -> placement.hasCopyCapacity(candidate.getId()) && fitsCopy(candidate))
-            .filter(candidate -> Placement.countSharedDomains(candidate.node(), peers) <= maxCost));
+            .filter(candidate -> Placement.computeDomainCost(candidate.node(), peers) <= maxCost));
   }
 
   private boolean isMemberOrderedToLeave() {

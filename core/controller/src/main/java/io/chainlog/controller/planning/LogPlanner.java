@@ -91,6 +91,7 @@ public final class LogPlanner {
     var suspicions = new SuspicionGraph(view, health.getWorkingMembers());
     return view.log().isActive()
         && health.getFailures().isEmpty()
+        && !health.isBelowMinimum()
         && health.countWritableMembers() >= view.topic().chainLength()
         && (view.getChain().learners().isEmpty() || health.countMissingMembers() == 0)
         && health.getWorkingMembers().stream()

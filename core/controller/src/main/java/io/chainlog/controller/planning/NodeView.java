@@ -34,6 +34,11 @@ public record NodeView(
     return getIdentity().nodeId();
   }
 
+  /** Returns the site label, or an empty string. */
+  public String getSite() {
+    return node.descriptor().site();
+  }
+
   public boolean isLive() {
     return isPolling() && !node.joining();
   }

@@ -3,6 +3,7 @@ package io.chainlog.controller.planning;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +30,9 @@ public final class Placement {
 
   /** Heads that gather on one node would make it slower than the node that hands them over. */
   private static final double MAX_HEADS_TO_MEAN_RATIO = 1.5;
+
+  /** Above any result of {@link #countSharedDomains}. */
+  private static final int SHARED_SITE_COST = 10_000;
 
   private static final ReplicaView.Durations NO_DURATIONS = new ReplicaView.Durations(0, 0, 0, 0);
 
@@ -90,13 +94,17 @@ public final class Placement {
                     .sum());
   }
 
-  /** Returns the members of a new log. At least {@code chainLength} nodes must be available. */
-  public List<NodeIdentity> placeChain(int logId, int chainLength) {
+  /**
+   * Returns the members of a new log. At least {@code chainLength} nodes in {@code minSites} sites
+   * must be available.
+   */
+  public List<NodeIdentity> placeChain(int logId, TopicDescriptor topic) {
     NodeLoads counts = getLoads();
     var candidates = new ArrayList<>(getNodes().stream().filter(NodeView::isAvailable).toList());
     var members = new ArrayList<NodeView>();
-    while (members.size() < chainLength) {
-      NodeView member = candidates.remove(findBestIndex(logId, candidates, members));
+    while (members.size() < topic.chainLength()) {
+      NodeView member =
+          candidates.remove(findBestIndex(logId, candidates, members, topic.minSites() > 1));
       members.add(member);
       counts.addReplicas(member.getId(), 1);
     }
@@ -105,14 +113,17 @@ public final class Placement {
   }
 
   /** Ranks each candidate once, because a new topic repeats this for every replica and node. */
-  private int findBestIndex(int logId, List<NodeView> candidates, List<NodeView> members) {
+  private int findBestIndex(
+      int logId, List<NodeView> candidates, List<NodeView> members, boolean requiresLabels) {
     int bestIndex = -1;
     int[] bestRank = {Integer.MAX_VALUE};
     for (int index = 0; index < candidates.size(); index++) {
       NodeView node = candidates.get(index);
       int headCount = getLoads().countHeads(node.getId());
       int[] rank = {
-        countSharedDomains(node, members),
+        // Without peers, the cost does not show that a node lacks a label.
+        node.getSite().isEmpty() && requiresLabels ? 1 : 0,
+        computeDomainCost(node, members),
         node.isSlow() ? 1 : 0,
         members.isEmpty() ? headCount : 0,
         getLoads().countReplicas(node.getId()),
@@ -150,7 +161,7 @@ public final class Placement {
         .min(
             Comparator.comparing(ReplicaView::avoided)
                 .thenComparing(replica -> replica.node().isSlow())
-                .thenComparingInt(replica -> countSharedDomains(replica.node(), peers))
+                .thenComparingInt(replica -> computeDomainCost(replica.node(), peers))
                 .thenComparingLong(replica -> -replica.getStoredBytes())
                 .thenComparing(replica -> replica.report() == null)
                 .thenComparingInt(replica -> getAppendMebibytesPerSecond(replica.node()))
@@ -192,6 +203,21 @@ public final class Placement {
     getLoads().addHead(next, 1);
   }
 
+  /**
+   * Returns a cost in which one shared site outweighs all shared hosts and racks. A node without a
+   * label may be in any site, and costs more than each labelled one.
+   */
+  static int computeDomainCost(NodeView node, List<NodeView> peers) {
+    String site = node.getSite();
+    int sharedCount = 0;
+    for (NodeView peer : peers) {
+      sharedCount +=
+          !peer.getSite().isEmpty() && (site.isEmpty() || site.equals(peer.getSite())) ? 1 : 0;
+    }
+    return SHARED_SITE_COST * (site.isEmpty() ? 2 * sharedCount : sharedCount)
+        + countSharedDomains(node, peers);
+  }
+
   /** Returns a cost in which one shared host outweighs any number of shared racks. */
   static int countSharedDomains(NodeView node, List<NodeView> peers) {
     NodeDescriptor own = node.node().descriptor();
@@ -199,7 +225,7 @@ public final class Placement {
     for (NodeView peer : peers) {
       NodeDescriptor other = peer.node().descriptor();
       cost += !own.host().isEmpty() && own.host().equals(other.host()) ? 100 : 0;
-      cost += !own.rack().isEmpty() && own.rack().equals(other.rack()) ? 1 : 0;
+      cost += own.sharesRack(other) ? 1 : 0;
     }
     return cost;
   }

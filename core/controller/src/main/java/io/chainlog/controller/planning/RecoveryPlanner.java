@@ -193,10 +193,12 @@ public final class RecoveryPlanner {
       return null;
     }
     var replicas = new ArrayList<>(List.of(head));
-    reporters.stream()
-        .filter(replica -> !replica.isSameNode(head) && canJoin(replica))
-        .limit(view.topic().chainLength() - 1L)
-        .forEach(replicas::add);
+    Vacancies vacancies = Vacancies.createForRecovery(view, replicas);
+    for (ReplicaView replica : reporters) {
+      if (!replica.isSameNode(head) && canJoin(replica) && vacancies.tryFill(replica)) {
+        replicas.add(replica);
+      }
+    }
     if (!view.isQuorum(replicas)) {
       return null;
     }
@@ -249,7 +251,7 @@ public final class RecoveryPlanner {
         || reference.node().timeSinceLastPollMs() >= Timeouts.UNREACHABLE_MS) {
       fault = "restarted or stopped polling";
     } else if (learners.stream().anyMatch(view::isStalledLearner)
-        && learners.stream().noneMatch(view::isReadyToJoin)
+        && !view.hasUsefulReadyLearner(reference)
         && !reference.avoided()
         && evaluateReports(replica -> !view.isMember(replica)) instanceof CoverageRule.Covered) {
       fault = "is not reached by its learners";

@@ -34,6 +34,10 @@ public record ReplicaView(
     return node.getId();
   }
 
+  public String getSite() {
+    return node.getSite();
+  }
+
   public NodeIdentity getIdentity() {
     return node.getIdentity();
   }

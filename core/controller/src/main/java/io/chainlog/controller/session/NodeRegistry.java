@@ -1,6 +1,7 @@
 package io.chainlog.controller.session;
 
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
@@ -122,12 +123,16 @@ public final class NodeRegistry {
           .formatted(nodeId);
     }
     // With a later stamp, the node has returned in a decision that the controllers have lost.
-    if (node != null
-        && node.hasAbandonedEpoch(poll)
-        && state.getLineage().containsStamp(poll.stamp())
-        && poll.stamp().version() <= state.getTableVersion()) {
+    boolean isTableCurrent =
+        state.getLineage().containsStamp(poll.stamp())
+            && poll.stamp().version() <= state.getTableVersion();
+    if (node != null && node.hasAbandonedEpoch(poll) && isTableCurrent) {
       return "an adoption has given up node %s, and has issued its epochs again; save its entries with chainlog node dump, and start it with an empty data directory"
           .formatted(nodeId);
+    }
+    if (node != null && node.changesSiteOfReplicas(poll) && isTableCurrent) {
+      return "node %1$s has replicas in site '%2$s', but its site setting is '%3$s'; set site = %2$s, or if it has moved, restart it after this command: chainlog node declare-lost %1$s"
+          .formatted(nodeId, node.descriptor().site(), poll.site());
     }
     NodeSession unregistered = unregisteredSessions.get(identity);
     NodeSession owner = sessions.get(nodeId);
@@ -231,11 +236,15 @@ public final class NodeRegistry {
       return;
     }
     session.recordPoll(connection, poll, nowMs, needsNoDecision ? _ -> {} : changedLogs);
+    // A process that registered before the cluster version had sites registers again.
+    String site = state.getClusterVersion() >= ClusterVersion.RELEASE_1_2 ? poll.site() : "";
     if (node == null
         || (isRegistered
-            ? (node.presence() == NodeRecord.Presence.LOST || node.addressUnverified())
+            ? (node.presence() == NodeRecord.Presence.LOST
+                || node.addressUnverified()
+                || !node.descriptor().site().equals(site))
             : canTakeOver(session, node, nowMs))) {
-      dueRegistrations.put(identity.nodeId(), poll.node());
+      dueRegistrations.put(identity.nodeId(), poll.node().withSite(site));
     }
     // With a table, it would report the adoption's own epochs, which count as abandoned ones.
     session.setAuthorized(isRegistered && node != null && node.abandonedEpoch() == 0);

@@ -93,18 +93,15 @@ public record NodeRecord(
         List.copyOf(lost));
   }
 
-  public NodeRecord withSite(String site) {
-    return new NodeRecord(
-        descriptor.withSite(site),
-        draining,
-        presence,
-        retiredIncarnations,
-        addressUnverified,
-        maintenance,
-        joining,
-        removedStorageIds,
-        abandonedEpoch,
-        lostStorageIds);
+  /**
+   * Returns whether the process claims another site for replicas that count for the recorded one.
+   */
+  public boolean changesSiteOfReplicas(Poll poll) {
+    return presence == Presence.EXPECTED
+        && !descriptor.site().isEmpty()
+        && !descriptor.site().equals(poll.site())
+        && !poll.replicas().isEmpty()
+        && EpochRecord.isSameStorage(getIdentity(), poll.node().identity());
   }
 
   public NodeRecord withDraining(boolean value) {

@@ -77,17 +77,20 @@ public final class CopyConfirmations {
     return listCurrentReports(chain).anyMatch(report -> !lacksOwnEntry(report));
   }
 
-  /** Counts the members that durably hold all that this replica has committed below the offset. */
-  long countCopies(ChainConfiguration chain, long belowOffset) {
-    return listCurrentReports(chain)
-        .filter(report -> !lacksOwnEntry(report))
-        .filter(
-            report ->
-                report.contiguousOffset()
-                    >= Math.min(
-                        belowOffset,
-                        Math.max(log.getCommitOffset(), report.commitPosition().offset())))
-        .count();
+  /** Lists the members that durably hold all that this replica has committed below the offset. */
+  List<NodeIdentity> listCopyHolders(ChainConfiguration chain, long belowOffset) {
+    expireReports(chain);
+    return reports.entrySet().stream()
+        .filter(entry -> confirmsCopy(entry.getValue(), belowOffset))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private boolean confirmsCopy(PeerMessage.RangeReport report, long belowOffset) {
+    long endOffset = Math.max(log.getCommitOffset(), report.commitPosition().offset());
+    return report.contiguousOffset() != PeerMessage.NO_OFFSET
+        && !lacksOwnEntry(report)
+        && report.contiguousOffset() >= Math.min(belowOffset, endOffset);
   }
 
   /** A gap is no copy of the entries that this replica still holds at its offsets. */
@@ -98,6 +101,12 @@ public final class CopyConfirmations {
   }
 
   private Stream<PeerMessage.RangeReport> listCurrentReports(ChainConfiguration chain) {
+    expireReports(chain);
+    return reports.values().stream()
+        .filter(report -> report.contiguousOffset() != PeerMessage.NO_OFFSET);
+  }
+
+  private void expireReports(ChainConfiguration chain) {
     long nowNanos = clock.getAsLong();
     reports
         .values()
@@ -107,7 +116,5 @@ public final class CopyConfirmations {
                     || queriedOffset != log.getCommitOffset()
                     || report.queryId() - firstQueryNanos < 0
                     || nowNanos - report.queryId() > MAX_AGE_NANOS);
-    return reports.values().stream()
-        .filter(report -> report.contiguousOffset() != PeerMessage.NO_OFFSET);
   }
 }

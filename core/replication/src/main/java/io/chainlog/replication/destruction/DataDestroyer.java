@@ -13,8 +13,10 @@ import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.destruction.DestructionReason;
 import io.chainlog.storage.destruction.DestructionRecorder;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,7 +109,7 @@ public final class DataDestroyer {
     ChainConfiguration chain = configurations.apply(log.getLogId());
     if (chain != null && log.getStartOffset() > 0 && log.hasSuspectSuffix()) {
       // A complete, active member has every entry of that suffix that has committed.
-      if (confirmations.countCopies(chain, /* belowOffset= */ Long.MAX_VALUE) > 0) {
+      if (!confirmations.listCopyHolders(chain, /* belowOffset= */ Long.MAX_VALUE).isEmpty()) {
         log.releaseSuspectSuffix();
       } else {
         confirmations.requestConfirmations(chain);
@@ -151,23 +153,28 @@ public final class DataDestroyer {
    * Executes the current configuration's order to this process, if the members have just confirmed
    * the copies that its kind requires.
    *
+   * @param isWholeChain whether holders are as many, and in as many sites, as the topic requires
    * @param beforeDeletion stops the users of {@code log}; runs only if the log is then deleted
    * @return whether the log was deleted
    */
   public boolean executeDeletionOrder(
-      LogStore log, CopyConfirmations confirmations, int chainLength, Runnable beforeDeletion) {
+      LogStore log,
+      CopyConfirmations confirmations,
+      Predicate<List<NodeIdentity>> isWholeChain,
+      Runnable beforeDeletion) {
     ChainConfiguration chain = configurations.apply(log.getLogId());
     DeletionOrder order = chain == null ? null : chain.repairs().findDeletion(identity);
     if (chain == null || order == null || isListed(chain)) {
       return false;
     }
-    int requiredCopyCount =
+    List<NodeIdentity> holders = confirmations.listCopyHolders(chain, order.belowOffset());
+    boolean isConfirmed =
         switch (order.kind()) {
-          case SURPLUS_REPLICA -> chainLength;
-          case PARTIAL_COPY -> 1;
-          case DIVERGED_REPLICA -> 0;
+          case SURPLUS_REPLICA -> isWholeChain.test(holders);
+          case PARTIAL_COPY -> !holders.isEmpty();
+          case DIVERGED_REPLICA -> true;
         };
-    if (confirmations.countCopies(chain, order.belowOffset()) < requiredCopyCount) {
+    if (!isConfirmed) {
       return false;
     }
     if (order.kind() == DeletionOrder.Kind.PARTIAL_COPY) {

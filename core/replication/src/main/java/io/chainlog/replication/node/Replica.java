@@ -8,6 +8,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.SiteLabels;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
@@ -198,7 +199,16 @@ final class Replica {
     TopicDescriptor topic = node.getTable().findTopicOfLog(log.getLogId());
     return topic != null
         && node.getDestroyer()
-            .executeDeletionOrder(log, confirmations, topic.chainLength(), this::stopReplica);
+            .executeDeletionOrder(
+                log, confirmations, holders -> isWholeChain(topic, holders), this::stopReplica);
+  }
+
+  private boolean isWholeChain(TopicDescriptor topic, List<NodeIdentity> holders) {
+    return holders.size() >= topic.chainLength()
+        && SiteLabels.countMissingSites(
+                topic.minSites(),
+                holders.stream().map(holder -> node.getTable().getSite(holder.nodeId())))
+            == 0;
   }
 
   /** Ends all activity, before the replica is deleted or after it has diverged. */

@@ -2,6 +2,8 @@ package io.chainlog.cluster.admin;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.wire.SinceVersion;
 import io.chainlog.protocol.KeyHashType;
 import java.util.List;
 
@@ -31,7 +33,10 @@ public sealed interface AdminRequest {
   /** Deletes a topic and all its entries. Its log ids are never used again. */
   record DeleteTopic(String topic, boolean preview) implements AdminRequest {}
 
-  /** Succeeds without a change if the topic exists with the same settings. */
+  /**
+   * Succeeds without a change if the topic exists with the same settings. A {@code minSites} of 0
+   * selects the default.
+   */
   record CreateTopic(
       String topic,
       int logCount,
@@ -40,10 +45,32 @@ public sealed interface AdminRequest {
       long retentionBytes,
       long retentionMs,
       KeyHashType keyHash,
-      boolean preview)
+      boolean preview,
+      @SinceVersion(ClusterVersion.RELEASE_1_2) int minSites)
       implements AdminRequest {
     @JsonCreator
     public CreateTopic {}
+
+    public CreateTopic(
+        String topic,
+        int logCount,
+        int chainLength,
+        int minChainLength,
+        long retentionBytes,
+        long retentionMs,
+        KeyHashType keyHash,
+        boolean preview) {
+      this(
+          topic,
+          logCount,
+          chainLength,
+          minChainLength,
+          retentionBytes,
+          retentionMs,
+          keyHash,
+          preview,
+          0);
+    }
 
     public CreateTopic(
         String topic,
@@ -86,8 +113,21 @@ public sealed interface AdminRequest {
   record SetRetention(String topic, long retentionBytes, long retentionMs, boolean preview)
       implements AdminRequest {}
 
-  record SetChainLength(String topic, int chainLength, int minChainLength, boolean preview)
-      implements AdminRequest {}
+  /** A {@code minSites} of 0 keeps the topic's value, as far as {@code minChainLength} allows. */
+  record SetChainLength(
+      String topic,
+      int chainLength,
+      int minChainLength,
+      boolean preview,
+      @SinceVersion(ClusterVersion.RELEASE_1_2) int minSites)
+      implements AdminRequest {
+    @JsonCreator
+    public SetChainLength {}
+
+    public SetChainLength(String topic, int chainLength, int minChainLength, boolean preview) {
+      this(topic, chainLength, minChainLength, preview, 0);
+    }
+  }
 
   /** Deletes the entries below {@code offset}. */
   record TrimLog(String topic, int log, long offset, boolean preview) implements AdminRequest {}

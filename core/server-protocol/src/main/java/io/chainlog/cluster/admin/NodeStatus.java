@@ -1,6 +1,8 @@
 package io.chainlog.cluster.admin;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeDelay;
+import io.chainlog.cluster.wire.SinceVersion;
 
 /**
  * A registered node.
@@ -24,7 +26,8 @@ public record NodeStatus(
     long freeDiskBytes,
     boolean diskFull,
     NodeDelay delay,
-    long clockSkewMs) {
+    long clockSkewMs,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) String site) {
 
   /** The first state in this order that applies. */
   public enum State {

@@ -119,7 +119,8 @@ final class StatusText {
 
   private static List<String> formatNodes(List<NodeStatus> nodes) {
     var table =
-        new TextTable("NODE", "ADDRESS", "STATE", "REPLICAS", "HEADS", "STORED", "FREE", "RACK");
+        new TextTable(
+            "NODE", "ADDRESS", "STATE", "REPLICAS", "HEADS", "STORED", "FREE", "RACK", "SITE");
     for (NodeStatus node : nodes) {
       table.addRow(
           node.id(),
@@ -129,7 +130,8 @@ final class StatusText {
           node.headCount(),
           formatBytes(node.storedBytes()),
           node.diskFull() ? "disk full" : formatBytes(node.freeDiskBytes()),
-          node.rack());
+          node.rack(),
+          node.site());
     }
     return table.formatLines();
   }
