@@ -11,6 +11,7 @@ import io.chainlog.controller.admin.AdminHistory;
 import io.chainlog.controller.admin.AdminOutcome;
 import io.chainlog.controller.admin.AdminPlanner;
 import io.chainlog.controller.admin.HaltOperations;
+import io.chainlog.controller.admin.HistoryFork;
 import io.chainlog.controller.admin.MaintenanceOperations;
 import io.chainlog.controller.admin.MinSitesRules;
 import io.chainlog.controller.admin.RequestCounts;
@@ -56,12 +57,6 @@ final class Leadership {
 
   /** A leader without a commit for this long may have been deposed, and answers no operator. */
   private static final long MAJORITY_TIMEOUT_MS = 2000;
-
-  /** After this long without a leader, no head admits appends, and the cluster may be a copy. */
-  private static final long COLD_START_GAP_MS = 3000;
-
-  /** A current log is no backup, and a gap that only this leader's clock shows may be false. */
-  private static final long MAX_FAILOVER_GAP_MS = 1_000_000;
 
   private static final AdminResponse NO_MAJORITY =
       AdminQueue.createUnavailable("the controller leader has not confirmed its majority");
@@ -244,7 +239,7 @@ final class Leadership {
       default -> {
         queueCall(
             call,
-            TopicOperations.mayKeepMore(call.request(), state)
+            TopicOperations.mayExtendRetention(call.request(), state)
                 ? response -> respondOnceSynced(response, callback)
                 : callback,
             nowMs);
@@ -380,7 +375,11 @@ final class Leadership {
   }
 
   private void submitStart(long nowMs) {
-    var changes = new ArrayList<>(planSettings(skipEpochsOfColdStart(nowMs)));
+    ClusterSettings settings =
+        environment.isLogCurrent()
+            ? HistoryFork.skipEpochsOfOutage(state, clock.getTimeMs(nowMs))
+            : state.getSettings();
+    var changes = new ArrayList<>(planSettings(settings));
     long leadershipId = environment.generateRandomLong();
     int initialVersion = environment.getInitialClusterVersion();
     if (state.getSettings().clusterId() == 0 && initialVersion > state.getClusterVersion()) {
@@ -407,30 +406,6 @@ final class Leadership {
     LOGGER.info("Leading with table version {}", state.getTableVersion());
     earlyPolls.values().forEach(early -> recordPoll(early.connection(), early.poll(), nowMs));
     earlyPolls.clear();
-  }
-
-  /**
-   * After a cold start the table may be from a backup, and two replicas with one epoch count as
-   * sharing its entries. The lost decisions have issued less than one epoch per millisecond.
-   */
-  private ClusterSettings skipEpochsOfColdStart(long nowMs) {
-    ClusterSettings settings = state.getSettings();
-    long timeMs = clock.getTimeMs(nowMs);
-    long gapMs = timeMs - state.getRecordedTimeMs();
-    if (gapMs < COLD_START_GAP_MS || state.getRecordedTimeMs() == 0) {
-      return settings;
-    }
-    // The recorded time stays behind during a halt, whose earlier leaders have skipped epochs too.
-    // The clock of such a leader may have been ahead of this one.
-    gapMs = Math.min(gapMs, Math.abs(timeMs - settings.restore().baseEpochTimeMs()));
-    if (environment.isLogCurrent() && !settings.restore().awaitsNodes()) {
-      gapMs = Math.min(gapMs, MAX_FAILOVER_GAP_MS);
-    }
-    long highestEpoch =
-        state.getLogIds().stream()
-            .mapToLong(logId -> state.getLog(logId).chain().epoch())
-            .reduce(settings.restore().baseEpoch(), Math::max);
-    return settings.withRestore(settings.restore().withBaseEpoch(highestEpoch + gapMs, timeMs));
   }
 
   /** Gives a new cluster its id, and keeps the table's controller addresses current. */

@@ -12,6 +12,7 @@ import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.protocol.Scheduler;
 import io.chainlog.testkit.ManualScheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,6 +43,9 @@ final class ModelCluster implements ControllerEnvironment {
 
   /** If there are followers, the core is the first of them. */
   List<String> followerIds = List.of();
+
+  /** Applies to the leaders that {@link #replaceLeader} starts. */
+  long leaderClockSkewMs;
 
   int electionCount;
   long logBytes;
@@ -140,9 +144,28 @@ final class ModelCluster implements ControllerEnvironment {
   /** Replaces the leader by a controller that starts from {@code snapshot}. */
   void replaceLeader(byte[] snapshot) {
     core.handleLeadershipLoss();
-    core = new ControllerCore(scheduler, this);
+    core = new ControllerCore(createLeaderScheduler(), this);
     core.restoreSnapshot(snapshot);
     core.handleLeadershipGain();
+  }
+
+  private Scheduler createLeaderScheduler() {
+    return new Scheduler() {
+      @Override
+      public long getMonotonicNanos() {
+        return scheduler.getMonotonicNanos();
+      }
+
+      @Override
+      public long getWallClockMillis() {
+        return scheduler.getWallClockMillis() + leaderClockSkewMs;
+      }
+
+      @Override
+      public void schedule(long delayNanos, Runnable task) {
+        scheduler.schedule(delayNanos, task);
+      }
+    };
   }
 
   /** Starts all controllers on {@code snapshot}, without telling them that it may be old. */

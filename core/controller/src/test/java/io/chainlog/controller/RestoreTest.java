@@ -1084,8 +1084,8 @@ class RestoreTest {
     cluster.runFor(5000);
     cluster.waitUntilWhole(10_000);
 
-    // The last leader has started 108,000 ms after the stop.
-    assertThat(cluster.getLog().epoch()).isBetween(108_000L, 109_000L);
+    // The halt ends 110,000 ms after the stop, and 2,048 further epochs are skipped.
+    assertThat(cluster.getLog().epoch()).isBetween(112_000L, 113_000L);
   }
 
   @Test

@@ -157,6 +157,8 @@ public final class AdminHistory {
   private static boolean isIdempotent(AdminRequest request) {
     return !(request instanceof AdminRequest.AcceptDataLoss
         || request instanceof AdminRequest.DeclareNodeLost
+        || request instanceof AdminRequest.ResumeLog
+        || request instanceof AdminRequest.ResumeAllLogs
         || request instanceof AdminRequest.RemoveNode
         || request instanceof AdminRequest.DeleteReplica
         || request instanceof AdminRequest.AdoptNodeState);

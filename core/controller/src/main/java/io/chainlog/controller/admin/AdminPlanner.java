@@ -73,6 +73,19 @@ public final class AdminPlanner {
       case AdminRequest.AcceptDataLoss accept ->
           DataLossAcceptance.acceptDataLoss(
               accept, viewLog(accept.topic(), accept.log()), placement);
+      case AdminRequest.ResumeLog resume ->
+          new DirectoryPreviews(state, resume, observer.viewNodes(nowMs))
+              .guardOutcome(
+                  LogResumption.resumeLogs(
+                      state, List.of(viewLog(resume.topic(), resume.log())), resume.preview()),
+                  baseRevision,
+                  clusterTimeMs);
+      case AdminRequest.ResumeAllLogs resume ->
+          new DirectoryPreviews(state, resume, observer.viewNodes(nowMs))
+              .guardOutcome(
+                  LogResumption.resumeLogs(state, observer.viewChains(nowMs), resume.preview()),
+                  baseRevision,
+                  clusterTimeMs);
       case AdminRequest.DeleteReplica delete ->
           LogOperations.deleteReplica(delete, viewLog(delete.topic(), delete.log()));
       case AdminRequest.DrainNode drain ->

@@ -116,10 +116,12 @@ public final class Adoption {
    */
   AdminOutcome planAdoption(long clusterTimeMs, long leadershipId, boolean preview) {
     var merge = new TopicMerge(state, catalog, reports.keySet());
+    RestoreRecord fork = HistoryFork.forkHistory(state, leadershipId, clusterTimeMs);
+    knownEpoch = Math.max(knownEpoch, fork.baseEpoch());
     changes.add(
         new Change.SkipTableVersions(knownVersion + SKIPPED_NUMBER_COUNT, listLeadershipIds()));
     changes.add(new Change.StartLeadership(leadershipId));
-    updateSettings(clusterTimeMs, Math.max(merge.getNextLogId(), catalog.nextLogId()));
+    updateSettings(fork, clusterTimeMs, Math.max(merge.getNextLogId(), catalog.nextLogId()));
     registerNodes();
     effects.addAll(merge.getEffects());
     merge.getDeletedTopics().forEach(topic -> changes.add(new Change.DeleteTopic(topic)));
@@ -152,16 +154,16 @@ public final class Adoption {
         .toList();
   }
 
-  private void updateSettings(long clusterTimeMs, int nextLogId) {
+  private void updateSettings(RestoreRecord fork, long clusterTimeMs, int nextLogId) {
     ClusterSettings settings = state.getSettings();
     long clusterId = observations.selectClusterId();
-    long restoreId = guard.getRestoreId();
-    if (clusterId != settings.clusterId()) {
+    boolean changesCluster = clusterId != settings.clusterId();
+    if (changesCluster) {
       effects.add("The controllers become those of cluster %016x.".formatted(clusterId));
-      // The consensus log keeps its first cluster id as its own id, which now reads as a restore
-      // id.
-      restoreId = restoreId != 0 ? restoreId : settings.clusterId();
     }
+    // The consensus log keeps its first cluster id as its own id, which then reads as a restore id.
+    long restoreId =
+        changesCluster && guard.getRestoreId() == 0 ? settings.clusterId() : guard.getRestoreId();
     // The table may also have lost an earlier adoption, so a counter alone could repeat a value.
     long topicGeneration =
         RestoreRecord.computeNextGeneration(
@@ -170,18 +172,14 @@ public final class Adoption {
             state.getLineage().getLeadershipId());
     int minLogId =
         nextLogId + (nodes.stream().allMatch(NodeView::isLive) ? 0 : SKIPPED_LOG_ID_COUNT);
-    var restore =
-        new RestoreRecord(
-            restoreId,
-            "",
-            topicGeneration,
-            knownEpoch + SKIPPED_NUMBER_COUNT,
-            minLogId,
-            /* awaitsNodes= */ false,
-            List.of(),
-            clusterTimeMs,
-            List.of(),
-            /* baseEpochTimeMs= */ 0);
+    RestoreRecord restore =
+        fork.editRecord(
+            next -> {
+              next.restoreId = restoreId;
+              next.topicGeneration = topicGeneration;
+              next.baseEpoch = knownEpoch + SKIPPED_NUMBER_COUNT;
+              next.minLogId = minLogId;
+            });
     changes.add(new Change.PutSettings(settings.withClusterId(clusterId).withRestore(restore)));
   }
 

@@ -251,7 +251,8 @@ record Diagnosis(State state, String reason, String resolution) {
                   State.WAITING,
                   "epoch %d is not covered without a report from %s"
                       .formatted(epoch, String.join(", ", missingNodes)),
-                  formatReportAdvice(view, missingNodes));
+                  formatReportAdvice(view, missingNodes)
+                      + (LogResumption.canCompleteCoverage(view) ? formatResumeAdvice(view) : ""));
       case CoverageRule.BelowCommitOffset(
               long endOffset,
               long commitOffset,
@@ -289,6 +290,11 @@ record Diagnosis(State state, String reason, String resolution) {
             .formatted(
                 String.join(", ", replacedIds),
                 replacedIds.size() == 1 ? replacedIds.getFirst() : "NODE");
+  }
+
+  private static String formatResumeAdvice(ChainView view) {
+    return "; or, if no disk was restored from a snapshot or has lost synced writes, run: chainlog log resume "
+        + formatLogFlags(view);
   }
 
   private static String formatLossAdvice(ChainView view) {

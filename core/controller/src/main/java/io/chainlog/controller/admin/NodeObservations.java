@@ -206,8 +206,8 @@ final class NodeObservations {
   }
 
   /**
-   * Returns whether no node contradicts the table, and most of its nodes may still testify to it.
-   * One of those has each catalog that {@link TablePropagation} has waited for.
+   * Returns whether no node contradicts the table, and most of its nodes may still report a
+   * catalog. One of those has each catalog that {@link TablePropagation} has waited for.
    */
   boolean canConfirmTable() {
     RestoreRecord restore = state.getSettings().restore();
@@ -228,7 +228,7 @@ final class NodeObservations {
   private long countMissingCatalogs() {
     // The nodes of release 1.0.0 have no catalogs.
     boolean requiresCatalog = observations.values().stream().anyMatch(Observation::hasStamp);
-    return listWitnesses().stream().filter(node -> !canTestify(node, requiresCatalog)).count();
+    return listWitnesses().stream().filter(node -> !hasValidCatalog(node, requiresCatalog)).count();
   }
 
   private List<NodeRecord> listWitnesses() {
@@ -238,7 +238,7 @@ final class NodeObservations {
         .toList();
   }
 
-  private boolean canTestify(NodeRecord node, boolean requiresCatalog) {
+  private boolean hasValidCatalog(NodeRecord node, boolean requiresCatalog) {
     Observation observation = observations.get(node.getIdentity().nodeId());
     return observation == null
         ? !isLostWitness(node)
@@ -252,7 +252,7 @@ final class NodeObservations {
             && state
                 .getSettings()
                 .restore()
-                .lostWitnessIds()
+                .missingCatalogNodeIds()
                 .contains(node.getIdentity().nodeId()));
   }
 

@@ -60,7 +60,7 @@ public final class StaleStateGuard {
   /** Differs from {@code restore.newerState} until the halt has committed. */
   private String newerState = "";
 
-  private boolean isOutnumbered;
+  private boolean hasConflictingMajority;
 
   public StaleStateGuard(ClusterState state) {
     this.state = state;
@@ -68,7 +68,7 @@ public final class StaleStateGuard {
   }
 
   public boolean isHalted() {
-    return !newerState.isEmpty() || isRestored() || restore.awaitsNodes() || isOutnumbered;
+    return !newerState.isEmpty() || isRestored() || restore.awaitsNodes() || hasConflictingMajority;
   }
 
   private boolean isRestored() {
@@ -87,7 +87,7 @@ public final class StaleStateGuard {
     RestoreRecord committed = state.getSettings().restore();
     if (committed.baseEpoch() != restore.baseEpoch()) {
       foreignNodes.clear();
-      isOutnumbered = false;
+      hasConflictingMajority = false;
     }
     if (!restore.equals(committed)) {
       restore = committed;
@@ -133,10 +133,10 @@ public final class StaleStateGuard {
       foreignNodes.put(identity.nodeId(), new Observation(poll, nowMs, conflict, null));
     }
     boolean areMostPollersForeign = foreignNodes.size() > consistentNodeIds.size();
-    isOutnumbered =
+    hasConflictingMajority =
         hasOnlyForeignData(nowMs)
             || (areMostPollersForeign
-                && (isOutnumbered
+                && (hasConflictingMajority
                     || (observations.hasObservedNodes(nowMs)
                         && 2L * foreignNodes.size() > state.countExpectedNodes())));
     followTransition(wasHalted, nowMs);
@@ -189,16 +189,11 @@ public final class StaleStateGuard {
   public List<Change> planChanges(long nowMs, long clusterTimeMs) {
     var next = restore;
     if (!newerState.isEmpty()) {
-      next = restore.withNewerState(newerState);
+      next = restore.editRecord(record -> record.newerState = newerState);
     } else if ((isRestored() || restore.awaitsNodes())
         && observations.hasObservedNodes(nowMs)
         && isTableConfirmed(nowMs)) {
-      next =
-          restore.confirmTable(
-              isRestored() ? restoreId : restore.restoreId(),
-              observations.computeMinLogId(state.getNextLogId()),
-              computeTopicGeneration(nowMs, clusterTimeMs),
-              clusterTimeMs);
+      next = confirmTable(nowMs, clusterTimeMs);
     }
     if (next.equals(restore)) {
       return List.of();
@@ -209,6 +204,17 @@ public final class StaleStateGuard {
       new AdminHistory(state).planPreviewExpiry(clusterTimeMs).ifPresent(changes::add);
     }
     return changes;
+  }
+
+  private RestoreRecord confirmTable(long nowMs, long clusterTimeMs) {
+    // Any rollback restarts the leader, so its random id is new to this history.
+    return HistoryFork.forkHistory(state, state.getLineage().getLeadershipId(), clusterTimeMs)
+        .editRecord(
+            next -> {
+              next.restoreId = isRestored() ? restoreId : restore.restoreId();
+              next.minLogId = observations.computeMinLogId(state.getNextLogId());
+              next.topicGeneration = computeTopicGeneration(nowMs, clusterTimeMs);
+            });
   }
 
   /**
@@ -240,7 +246,7 @@ public final class StaleStateGuard {
   boolean awaitsOnlyPolls() {
     return newerState.isEmpty()
         && !isRestored()
-        && !isOutnumbered
+        && !hasConflictingMajority
         && observations.canConfirmTable();
   }
 
@@ -257,7 +263,7 @@ public final class StaleStateGuard {
     if (!newerState.isEmpty()) {
       return newerState;
     }
-    return isOutnumbered
+    return hasConflictingMajority
         ? "most nodes with data have another history than the controllers: "
             + Objects.requireNonNull(foreignNodes.firstEntry().getValue().conflict()).description()
         : "the controllers %s, and their table may be older than the nodes' state"
@@ -275,7 +281,7 @@ public final class StaleStateGuard {
           ? "wait until all nodes have polled"
           : Diagnosis.formatRestartAdvice(missingNodes);
     }
-    return (isOutnumbered && !isRestored()
+    return (hasConflictingMajority && !isRestored()
             ? "start the controllers on their own data directories, or if those are lost, "
             : "")
         + (missingNodes.isEmpty() ? "" : Diagnosis.formatRestartAdvice(missingNodes) + "; then ")

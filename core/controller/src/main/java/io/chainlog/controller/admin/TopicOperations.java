@@ -88,7 +88,7 @@ public final class TopicOperations {
   }
 
   /** Returns whether the request raises a retention limit, or may repeat one that did. */
-  public static boolean mayKeepMore(AdminRequest request, ClusterState state) {
+  public static boolean mayExtendRetention(AdminRequest request, ClusterState state) {
     if (!(request instanceof AdminRequest.SetRetention set) || set.preview()) {
       return false;
     }

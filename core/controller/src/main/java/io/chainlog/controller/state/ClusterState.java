@@ -353,6 +353,20 @@ public final class ClusterState {
         .count();
   }
 
+  /**
+   * Returns a value that changes at the end of each halt and at each accepted loss of the log's
+   * end. Under one value, no offset of the log has two entries, even in a restored copy of the
+   * cluster.
+   */
+  public long getHistoryId(int logId) {
+    long lossEpoch =
+        getLog(logId).dataLosses().stream()
+            .filter(loss -> loss.ranges().isEmpty())
+            .mapToLong(DataLoss::epoch)
+            .reduce(0, Math::max);
+    return settings.restore().historyId() ^ lossEpoch;
+  }
+
   public Lineage getLineage() {
     return lineage;
   }

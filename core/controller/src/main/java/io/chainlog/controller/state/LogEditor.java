@@ -156,6 +156,18 @@ public final class LogEditor {
     return this;
   }
 
+  /** Names {@code process} in every epoch that lists an earlier process of its data directory. */
+  public LogEditor trustProcess(NodeIdentity process) {
+    epochs.replaceAll(
+        record ->
+            new EpochRecord(
+                record.epoch(),
+                record.members().stream()
+                    .map(member -> EpochRecord.isSameStorage(member, process) ? process : member)
+                    .toList()));
+    return this;
+  }
+
   public LogEditor setMemberState(NodeIdentity identity, ChainMember.State state) {
     members =
         members.stream()

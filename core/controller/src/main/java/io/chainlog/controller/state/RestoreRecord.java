@@ -1,7 +1,10 @@
 package io.chainlog.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -20,10 +23,12 @@ import java.util.stream.Stream;
  *     returned in a lost decision.
  * @param minAdminRevision the cluster time at the end of the last halt. Later admin changes get no
  *     lower revision: lost decisions have used fewer than one for each millisecond.
- * @param lostWitnessIds like {@code lostNodeIds}, but not cleared by a restart of the controllers.
- *     Their catalogs count as missing until the halt ends.
+ * @param missingCatalogNodeIds like {@code lostNodeIds}, but not cleared by a restart of the
+ *     controllers. Their catalogs count as missing until the halt ends.
  * @param baseEpochTimeMs the time at which a leader last raised {@code baseEpoch} for a cold start,
  *     or 0 if a halt has ended since
+ * @param historyId random, and drawn at the end of each halt; 0 before the first. Two continuations
+ *     of one backup therefore have different ids.
  */
 public record RestoreRecord(
     long restoreId,
@@ -34,10 +39,44 @@ public record RestoreRecord(
     @JsonProperty(defaultValue = "false") boolean awaitsNodes,
     @JsonProperty(defaultValue = "[]") List<String> lostNodeIds,
     @JsonProperty(defaultValue = "0") long minAdminRevision,
-    @JsonProperty(defaultValue = "[]") List<String> lostWitnessIds,
-    @JsonProperty(defaultValue = "0") long baseEpochTimeMs) {
+    @JsonProperty(value = "lost_witness_ids", defaultValue = "[]")
+        List<String> missingCatalogNodeIds,
+    @JsonProperty(defaultValue = "0") long baseEpochTimeMs,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) long historyId,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) UnverifiedState unverified) {
   public static final RestoreRecord NONE =
-      new RestoreRecord(0, "", 0, 0, 0, false, List.of(), 0, List.of(), 0);
+      new RestoreRecord(0, "", 0, 0, 0, false, List.of(), 0, List.of(), 0, 0, UnverifiedState.NONE);
+
+  /** The components that {@link #editRecord} can change. */
+  public static final class Editor {
+    public long restoreId;
+    public String newerState;
+    public long topicGeneration;
+    public long baseEpoch;
+    public int minLogId;
+    public long historyId;
+    public UnverifiedState unverified;
+    private boolean awaitsNodes;
+    private List<String> lostNodeIds;
+    private long minAdminRevision;
+    private List<String> missingCatalogNodeIds;
+    private long baseEpochTimeMs;
+
+    private Editor(RestoreRecord source) {
+      restoreId = source.restoreId;
+      newerState = source.newerState;
+      topicGeneration = source.topicGeneration;
+      baseEpoch = source.baseEpoch;
+      minLogId = source.minLogId;
+      historyId = source.historyId;
+      unverified = source.unverified;
+      awaitsNodes = source.awaitsNodes;
+      lostNodeIds = source.lostNodeIds;
+      minAdminRevision = source.minAdminRevision;
+      missingCatalogNodeIds = source.missingCatalogNodeIds;
+      baseEpochTimeMs = source.baseEpochTimeMs;
+    }
+  }
 
   /**
    * Returns a generation above {@code previous} that no lost history is likely to have used. After
@@ -49,78 +88,63 @@ public record RestoreRecord(
         : previous + 1 + Math.floorMod(leadershipId, 1 << 20);
   }
 
-  public RestoreRecord confirmTable(
-      long confirmedRestoreId, int nextLogId, long nextTopicGeneration, long clusterTimeMs) {
+  public RestoreRecord editRecord(Consumer<Editor> edit) {
+    var next = new Editor(this);
+    edit.accept(next);
     return new RestoreRecord(
-        confirmedRestoreId,
-        newerState,
-        nextTopicGeneration,
-        baseEpoch,
-        nextLogId,
-        false,
-        List.of(),
-        clusterTimeMs,
-        List.of(),
-        0);
+        next.restoreId,
+        next.newerState,
+        next.topicGeneration,
+        next.baseEpoch,
+        next.minLogId,
+        next.awaitsNodes,
+        next.lostNodeIds,
+        next.minAdminRevision,
+        next.missingCatalogNodeIds,
+        next.baseEpochTimeMs,
+        next.historyId,
+        next.unverified);
+  }
+
+  /** Clears what holds only during a halt. */
+  public RestoreRecord endHalt(long clusterTimeMs) {
+    return editRecord(
+        next -> {
+          next.newerState = "";
+          next.awaitsNodes = false;
+          next.lostNodeIds = List.of();
+          next.minAdminRevision = clusterTimeMs;
+          next.missingCatalogNodeIds = List.of();
+          next.baseEpochTimeMs = 0;
+          next.unverified = UnverifiedState.NONE;
+        });
   }
 
   public RestoreRecord withBaseEpoch(long value, long timeMs) {
-    return new RestoreRecord(
-        restoreId,
-        newerState,
-        topicGeneration,
-        value,
-        minLogId,
-        awaitsNodes,
-        lostNodeIds,
-        minAdminRevision,
-        lostWitnessIds,
-        timeMs);
+    return editRecord(
+        next -> {
+          next.baseEpoch = value;
+          next.baseEpochTimeMs = timeMs;
+        });
   }
 
   RestoreRecord awaitNodes() {
-    return new RestoreRecord(
-        restoreId,
-        newerState,
-        topicGeneration,
-        baseEpoch,
-        minLogId,
-        true,
-        List.of(),
-        minAdminRevision,
-        lostWitnessIds,
-        baseEpochTimeMs);
+    return editRecord(
+        next -> {
+          next.awaitsNodes = true;
+          next.lostNodeIds = List.of();
+        });
   }
 
   public RestoreRecord addLostNode(String nodeId) {
-    return new RestoreRecord(
-        restoreId,
-        newerState,
-        topicGeneration,
-        baseEpoch,
-        minLogId,
-        awaitsNodes,
-        addId(lostNodeIds, nodeId),
-        minAdminRevision,
-        addId(lostWitnessIds, nodeId),
-        baseEpochTimeMs);
+    return editRecord(
+        next -> {
+          next.lostNodeIds = addId(lostNodeIds, nodeId);
+          next.missingCatalogNodeIds = addId(missingCatalogNodeIds, nodeId);
+        });
   }
 
   private static List<String> addId(List<String> nodeIds, String nodeId) {
     return Stream.concat(nodeIds.stream(), Stream.of(nodeId)).distinct().toList();
-  }
-
-  public RestoreRecord withNewerState(String value) {
-    return new RestoreRecord(
-        restoreId,
-        value,
-        topicGeneration,
-        baseEpoch,
-        minLogId,
-        awaitsNodes,
-        lostNodeIds,
-        minAdminRevision,
-        lostWitnessIds,
-        baseEpochTimeMs);
   }
 }

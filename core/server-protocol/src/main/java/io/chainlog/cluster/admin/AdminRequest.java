@@ -184,6 +184,17 @@ public sealed interface AdminRequest {
     }
   }
 
+  /**
+   * States that the controllers and the log's running members have all their synced writes, so that
+   * the log waits for no other node. It states nothing about the other nodes' disks.
+   */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record ResumeLog(String topic, int log, boolean preview) implements AdminRequest {}
+
+  /** Applies {@link ResumeLog} to every log whose wait it ends. */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record ResumeAllLogs(boolean preview) implements AdminRequest {}
+
   /** Deletes a diverged replica, so that its node can hold the log again. */
   record DeleteReplica(String topic, int log, String node, boolean preview)
       implements AdminRequest {}

@@ -17,6 +17,7 @@ import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.launcher.LocalCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -186,6 +187,31 @@ public final class LogCommand {
             lostEntryCount == null ? 0 : lostEntryCount,
             change.isPreview(),
             requireNonNullElse(change.getRevision(), 0L)),
+        output);
+  }
+
+  @Command(
+      name = "resume",
+      description =
+          "State that no disk has lost synced writes, so that a log waits for no node that is down.")
+  void resumeLog(
+      @Option(names = "--topic", paramLabel = "TOPIC", description = "Default: default.")
+          @Nullable String topic,
+      @Option(names = "--log", paramLabel = "N", description = "The log's index, from 0.")
+          @Nullable Integer index,
+      @Option(names = "--all", description = "Every waiting log of every topic.")
+          boolean selectsAllLogs,
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    if (selectsAllLogs ? topic != null || index != null : index == null) {
+      throw new CommandException("give either --log, or --all without --topic and --log");
+    }
+    connection.sendChange(
+        index == null
+            ? new AdminRequest.ResumeAllLogs(change.isPreview())
+            : new AdminRequest.ResumeLog(
+                requireNonNullElse(topic, LocalCluster.DEFAULT_TOPIC), index, change.isPreview()),
         output);
   }
 

@@ -119,6 +119,8 @@ public final class ConnectionOptions {
       // These previews can take a revision, and must print the new one.
       if ((request instanceof AdminRequest.AcceptDataLoss loss && loss.preview())
           || (request instanceof AdminRequest.AdoptNodeState adoption && adoption.preview())
+          || (request instanceof AdminRequest.ResumeLog resume && resume.preview())
+          || (request instanceof AdminRequest.ResumeAllLogs resumeAll && resumeAll.preview())
           || (request instanceof AdminRequest.DeclareNodeLost lost && lost.preview())) {
         base = admin.fetchRevision();
         result = admin.sendChange(request, base);

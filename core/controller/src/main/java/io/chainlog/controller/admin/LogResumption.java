@@ -1,0 +1,133 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.planning.CoverageRule;
+import io.chainlog.controller.planning.RecoveryPlanner;
+import io.chainlog.controller.planning.ReplicaView;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.ClusterSettings;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.EpochRecord;
+import io.chainlog.controller.state.LogEditor;
+import io.chainlog.controller.state.LogRecord;
+import io.chainlog.controller.state.UnverifiedState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends the waits that guard against an old disk, once an operator has stated that none is old. The
+ * longest running member of each epoch then counts as if it had not restarted. That trust ends with
+ * its process, and the recorded commit offset still applies.
+ */
+final class LogResumption {
+  private LogResumption() {}
+
+  static AdminOutcome resumeLogs(ClusterState state, List<ChainView> views, boolean preview) {
+    ClusterSettings settings = state.getSettings();
+    UnverifiedState unverified = settings.restore().unverified();
+    var changes = new ArrayList<Change>();
+    var resumedLogIds = new HashSet<Integer>();
+    var effects = new ArrayList<String>();
+    effects.add(
+        "If the controllers or the named nodes have lost synced writes, as after a restore from a snapshot, acknowledged entries are lost and their offsets are assigned again.");
+    for (ChainView view : views) {
+      int logId = view.getChain().logId();
+      LogRecord log = trustRunningMembers(view);
+      if (log != null && (unverified.containsLog(logId) || completesCoverage(view, log))) {
+        changes.add(new Change.PutLog(log, null));
+        resumedLogIds.add(logId);
+        effects.add(formatEffect(view));
+      }
+    }
+    if (resumedLogIds.isEmpty()) {
+      throw AdminException.rejectState(
+          "%s can resume from running members; see chainlog cluster status"
+              .formatted(
+                  views.size() == 1
+                      ? "log %s has no wait after which it"
+                          .formatted(views.getFirst().log().formatName())
+                      : "no waiting log"));
+    }
+    List<Integer> remainingLogIds =
+        unverified.logIds().stream().filter(logId -> !resumedLogIds.contains(logId)).toList();
+    if (remainingLogIds.size() < unverified.logIds().size()) {
+      var remaining = new UnverifiedState(unverified.nodeIds(), remainingLogIds);
+      changes.add(
+          new Change.PutSettings(
+              settings.withRestore(
+                  settings.restore().editRecord(next -> next.unverified = remaining))));
+    }
+    return AdminOutcome.createResult(preview, changes, effects);
+  }
+
+  /** Returns whether every epoch that may have committed entries has an intact running member. */
+  static boolean hasRunningMembers(ChainView view) {
+    return trustRunningMembers(view) != null;
+  }
+
+  /** Returns whether the request would end the wait of a fenced log for further reports. */
+  static boolean canCompleteCoverage(ChainView view) {
+    LogRecord log = trustRunningMembers(view);
+    return log != null && completesCoverage(view, log);
+  }
+
+  private static boolean completesCoverage(ChainView view, LogRecord trusted) {
+    return view.log().isFenced()
+        && view.log().referencePosition() == null
+        && !isCovered(view)
+        && isCovered(view.withLog(trusted));
+  }
+
+  private static boolean isCovered(ChainView view) {
+    return new RecoveryPlanner(view).evaluateAllReports() instanceof CoverageRule.Covered;
+  }
+
+  private static @Nullable LogRecord trustRunningMembers(ChainView view) {
+    LogEditor editor = view.log().editLog();
+    for (EpochRecord epoch : view.log().epochs()) {
+      Optional<ReplicaView> member = selectMember(view, epoch);
+      if (member.isEmpty()) {
+        return null;
+      }
+      editor.trustProcess(member.get().getIdentity());
+    }
+    return editor.buildLog();
+  }
+
+  /** Prefers a process that the epoch names, because it needs no trust. */
+  private static Optional<ReplicaView> selectMember(ChainView view, EpochRecord epoch) {
+    return view.replicas().values().stream()
+        .filter(replica -> epoch.containsStorage(replica.getIdentity()))
+        .filter(replica -> replica.node().isLive() && !replica.isDiverged())
+        .filter(
+            replica ->
+                replica.report() != null
+                    && (epoch.members().contains(replica.getIdentity())
+                        || !replica.report().damagedSuffix()))
+        .max(
+            Comparator.comparing(
+                    (ReplicaView replica) -> epoch.members().contains(replica.getIdentity()))
+                .thenComparing(
+                    replica -> Objects.requireNonNull(replica.report()),
+                    ReplicaReport.LENGTH_ORDER));
+  }
+
+  private static String formatEffect(ChainView view) {
+    List<NodeIdentity> trusted =
+        view.log().epochs().stream()
+            .map(epoch -> selectMember(view, epoch).orElseThrow().getIdentity())
+            .distinct()
+            .toList();
+    return "Log %s resumes from %s."
+        .formatted(
+            view.log().formatName(),
+            String.join(", ", trusted.stream().map(NodeIdentity::nodeId).toList()));
+  }
+}

@@ -1,0 +1,19 @@
+package io.chainlog.controller.state;
+
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * What a halt has left open, because it has ended while some nodes were down.
+ *
+ * @param nodeIds the nodes whose state has not been compared with the table
+ * @param logIds in ascending order, the logs that those nodes may have continued in lost decisions.
+ *     Their records do not change, so that any later epoch shows as one.
+ */
+public record UnverifiedState(List<String> nodeIds, List<Integer> logIds) {
+  public static final UnverifiedState NONE = new UnverifiedState(List.of(), List.of());
+
+  public boolean containsLog(int logId) {
+    return Collections.binarySearch(logIds, logId) >= 0;
+  }
+}
