@@ -183,7 +183,8 @@ final class CoreDriver implements ReplicatedState {
                     peer.id(),
                     peer.pollAddress(),
                     peer.id().equals(leaderId),
-                    !silentIds.contains(peer.id())))
+                    !silentIds.contains(peer.id()),
+                    getReplica().getSite(peer.id())))
         .toList();
   }
 

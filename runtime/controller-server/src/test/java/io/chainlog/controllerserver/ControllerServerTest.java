@@ -114,7 +114,7 @@ class ControllerServerTest {
   @Test
   void refusesInvalidSettings() {
     assertThatThrownBy(() -> createConfig("c0", peers.subList(0, 2)))
-        .hasMessageContaining("1, 3 or 5, got 2");
+        .hasMessageContaining("1, 3, 5, 7 or 9, got 2");
     assertThatThrownBy(() -> createConfig("c9", peers)).hasMessageContaining("'c9'");
     assertThatThrownBy(() -> createConfig("c0", List.of(peers.get(0), peers.get(1), peers.get(1))))
         .hasMessageContaining("repeats 'c1'");

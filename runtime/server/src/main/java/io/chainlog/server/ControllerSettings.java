@@ -38,6 +38,7 @@ public final class ControllerSettings {
             ID,
             DATA_DIRECTORY,
             PEERS,
+            CommonSettings.SITE,
             BIND_HOST,
             HTTP_ADDRESS,
             SECURITY_DIRECTORY,
@@ -55,6 +56,7 @@ public final class ControllerSettings {
         settings.findValue(BIND_HOST, text -> text).orElse(""),
         settings.findValue(HTTP_ADDRESS, HostPort::parseAddress).map(HostPort::toString).orElse(""),
         CommonSettings.createSecurityConfig(settings),
-        !settings.isEnabled(NO_STANDBYS));
+        !settings.isEnabled(NO_STANDBYS),
+        CommonSettings.readSite(settings));
   }
 }

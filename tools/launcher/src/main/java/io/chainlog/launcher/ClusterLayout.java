@@ -3,10 +3,13 @@ package io.chainlog.launcher;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
+import io.chainlog.cluster.SiteLabels;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +22,8 @@ record ClusterLayout(
     int logCount,
     int chainLength,
     int basePort,
-    int initialNodeCount) {
+    int initialNodeCount,
+    List<String> sites) {
   static final int PORTS_PER_PROCESS = 3;
   private static final int MAX_NODE_COUNT = 1000;
   private static final int MAX_LOG_COUNT = 4096;
@@ -29,6 +33,7 @@ record ClusterLayout(
   ClusterLayout {
     checkRange("nodes", nodeCount, 1, MAX_NODE_COUNT);
     checkControllerCount(controllerCount);
+    checkSites(sites, nodeCount);
     checkRange("logs", logCount, 1, MAX_LOG_COUNT);
     checkRange("chain-length", chainLength, 1, nodeCount);
     checkRange("base-port", basePort, 1, 65536 - countPorts(nodeCount, controllerCount));
@@ -39,7 +44,8 @@ record ClusterLayout(
     if (isStored(options.directory())) {
       return readLayout(options.directory()).resumeLayout(options);
     }
-    int nodeCount = requireNonNullElse(options.nodeCount(), 4);
+    int nodeCount =
+        requireNonNullElse(options.nodeCount(), Math.max(4, 2 * options.sites().size()));
     int controllerCount = requireNonNullElse(options.controllerCount(), 3);
     checkRange("nodes", nodeCount, 1, MAX_NODE_COUNT);
     checkControllerCount(controllerCount);
@@ -50,7 +56,8 @@ record ClusterLayout(
         requireNonNullElse(options.chainLength(), Math.min(3, nodeCount)),
         requireNonNullElseGet(
             options.basePort(), () -> Ports.reserveRange(countPorts(nodeCount, controllerCount))),
-        nodeCount);
+        nodeCount,
+        options.sites());
   }
 
   static boolean isStored(Path directory) {
@@ -70,7 +77,10 @@ record ClusterLayout(
         PropertiesFiles.getInt(properties, "chain-length", file),
         PropertiesFiles.getInt(properties, "base-port", file),
         PropertiesFiles.getInt(
-            properties, properties.containsKey("initial-nodes") ? "initial-nodes" : "nodes", file));
+            properties, properties.containsKey("initial-nodes") ? "initial-nodes" : "nodes", file),
+        Stream.of(properties.getProperty("sites", "").split(","))
+            .filter(site -> !site.isEmpty())
+            .toList());
   }
 
   void writeLayout(Path directory) {
@@ -88,7 +98,14 @@ record ClusterLayout(
             "base-port",
             Integer.toString(basePort),
             "initial-nodes",
-            Integer.toString(initialNodeCount)));
+            Integer.toString(initialNodeCount),
+            "sites",
+            String.join(",", sites)));
+  }
+
+  /** Returns the label of the node or the controller at {@code index}, or an empty string. */
+  String getSite(int index) {
+    return sites.isEmpty() ? "" : sites.get(index % sites.size());
   }
 
   int getControllerPort(int index) {
@@ -116,30 +133,53 @@ record ClusterLayout(
     checkUnchanged(directory, "logs", logCount, options.logCount());
     checkUnchanged(directory, "chain-length", chainLength, options.chainLength());
     checkUnchanged(directory, "base-port", basePort, options.basePort());
+    if (!sites.isEmpty() && !options.sites().isEmpty()) {
+      checkUnchanged(
+          directory, "sites", String.join(",", sites), String.join(",", options.sites()));
+    }
     int requestedNodeCount = requireNonNullElse(options.nodeCount(), nodeCount);
     if (requestedNodeCount < nodeCount) {
       checkUnchanged(directory, "nodes", nodeCount, requestedNodeCount);
     }
     return new ClusterLayout(
-        requestedNodeCount, controllerCount, logCount, chainLength, basePort, initialNodeCount);
+        requestedNodeCount,
+        controllerCount,
+        logCount,
+        chainLength,
+        basePort,
+        initialNodeCount,
+        sites.isEmpty() ? options.sites() : sites);
   }
 
   private static int countPorts(int nodeCount, int controllerCount) {
     return (nodeCount + controllerCount) * PORTS_PER_PROCESS + nodeCount;
   }
 
-  private static void checkUnchanged(
-      Path directory, String name, int stored, @Nullable Integer requested) {
-    if (requested != null && requested != stored) {
+  private static <T> void checkUnchanged(
+      Path directory, String name, T stored, @Nullable T requested) {
+    if (requested != null && !requested.equals(stored)) {
       throw new LauncherException(
-          "the cluster in %s has %s=%d, which cannot change to %d; omit it or use another directory"
+          "the cluster in %s has %s=%s, which cannot change to %s; omit it or use another directory"
               .formatted(directory, name, stored, requested));
     }
   }
 
+  private static void checkSites(List<String> sites, int nodeCount) {
+    try {
+      sites.forEach(SiteLabels::checkLabel);
+    } catch (IllegalArgumentException exception) {
+      throw new LauncherException(
+          "sites=%s is invalid: %s".formatted(sites, exception.getMessage()));
+    }
+    if (SiteLabels.countSites(sites.stream()) < sites.size() || sites.size() > nodeCount) {
+      throw new LauncherException(
+          "sites=%s must be distinct labels, at most nodes=%d".formatted(sites, nodeCount));
+    }
+  }
+
   private static void checkControllerCount(int count) {
-    if (count != 1 && count != 3 && count != 5) {
-      throw new LauncherException("controllers=%d is not 1, 3 or 5".formatted(count));
+    if (count < 1 || count > 9 || count % 2 == 0) {
+      throw new LauncherException("controllers=%d is not 1, 3, 5, 7 or 9".formatted(count));
     }
   }
 

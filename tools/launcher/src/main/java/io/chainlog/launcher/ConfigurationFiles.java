@@ -10,8 +10,11 @@ final class ConfigurationFiles {
   private ConfigurationFiles() {}
 
   static void writeNodeConfiguration(
-      LocalProcess node, List<LocalProcess> controllers, Map<String, String> overrides) {
-    Map<String, String> settings = createCommonSettings(node);
+      LocalProcess node,
+      String site,
+      List<LocalProcess> controllers,
+      Map<String, String> overrides) {
+    Map<String, String> settings = createCommonSettings(node, site);
     // Placement then behaves as it does on separate machines.
     settings.put("host", node.getId());
     settings.put("client-address", node.getAddress());
@@ -24,8 +27,11 @@ final class ConfigurationFiles {
   }
 
   static void writeControllerConfiguration(
-      LocalProcess controller, List<LocalProcess> controllers, Map<String, String> overrides) {
-    Map<String, String> settings = createCommonSettings(controller);
+      LocalProcess controller,
+      String site,
+      List<LocalProcess> controllers,
+      Map<String, String> overrides) {
+    Map<String, String> settings = createCommonSettings(controller, site);
     settings.put(
         "peers",
         controllers.stream().map(ConfigurationFiles::formatPeer).collect(Collectors.joining(",")));
@@ -33,11 +39,14 @@ final class ConfigurationFiles {
     PropertiesFiles.writeProperties(controller.getConfigurationFile(), settings);
   }
 
-  private static Map<String, String> createCommonSettings(LocalProcess process) {
+  private static Map<String, String> createCommonSettings(LocalProcess process, String site) {
     Map<String, String> settings = new TreeMap<>();
     settings.put("id", process.getId());
     settings.put("data-dir", process.getDataDirectory().toString());
     settings.put("http-address", process.getHttpAddress());
+    if (!site.isEmpty()) {
+      settings.put("site", site);
+    }
     return settings;
   }
 

@@ -126,6 +126,11 @@ public final class LocalCluster implements AutoCloseable {
     return security.configureClient(ClientOptions.builder(String.join(",", getBootstrap())));
   }
 
+  /** Returns the site label of a node or a controller, or an empty string. */
+  public String getSite(LocalProcess process) {
+    return layout.getSite(Math.max(nodes.indexOf(process), controllers.indexOf(process)));
+  }
+
   public boolean isSecure() {
     return security.isEnabled();
   }
@@ -199,7 +204,10 @@ public final class LocalCluster implements AutoCloseable {
     layout.writeLayout(getDirectory());
     for (LocalProcess controller : controllers) {
       ConfigurationFiles.writeControllerConfiguration(
-          controller, controllers, security.addSettings(options.controller().settings()));
+          controller,
+          getSite(controller),
+          controllers,
+          security.addSettings(options.controller().settings()));
     }
     var nodeSettings = new TreeMap<>(options.node().settings());
     if (nodes.size() > Runtime.getRuntime().availableProcessors()) {
@@ -215,7 +223,7 @@ public final class LocalCluster implements AutoCloseable {
         nodeSettings.put("kafka-address", getKafkaAddress(node));
       }
       ConfigurationFiles.writeNodeConfiguration(
-          node, controllers, security.addSettings(nodeSettings));
+          node, getSite(node), controllers, security.addSettings(nodeSettings));
     }
     try {
       stopped.parallelStream().forEach(LocalProcess::startProcess);

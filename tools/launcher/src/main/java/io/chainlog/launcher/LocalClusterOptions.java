@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * How to start a {@link LocalCluster}. A null count or port means the value stored in {@code
  * directory}, or the default for a new cluster.
  *
+ * @param sites labels that the nodes and the controllers get in turn; empty for the stored ones
  * @param detached whether the processes run in their own session, and so ignore the terminal
  * @param development whether the processes save memory at the cost of throughput
  * @param secure whether to turn on TLS and credentials; a secured directory stays secured
@@ -22,6 +23,7 @@ public record LocalClusterOptions(
     @Nullable Integer logCount,
     @Nullable Integer chainLength,
     @Nullable Integer basePort,
+    List<String> sites,
     ProcessOptions node,
     ProcessOptions controller,
     boolean detached,
@@ -58,6 +60,7 @@ public record LocalClusterOptions(
     private @Nullable Integer basePort;
     private @Nullable String nodeMainClass;
     private @Nullable String controllerMainClass;
+    private List<String> sites = List.of();
     private boolean detached;
     private boolean development;
     private boolean secure;
@@ -94,6 +97,11 @@ public record LocalClusterOptions(
     /** Sets the first of three consecutive ports per process; a free range by default. */
     public Builder setBasePort(@Nullable Integer port) {
       basePort = port;
+      return this;
+    }
+
+    public Builder setSites(List<String> labels) {
+      sites = List.copyOf(labels);
       return this;
     }
 
@@ -151,6 +159,7 @@ public record LocalClusterOptions(
           logCount,
           chainLength,
           basePort,
+          sites,
           new ProcessOptions(nodeMainClass, Map.copyOf(nodeSettings), List.copyOf(nodeJvmOptions)),
           new ProcessOptions(controllerMainClass, Map.copyOf(controllerSettings), List.of()),
           detached,

@@ -11,10 +11,11 @@ import java.util.Optional;
 /**
  * The settings of a controller process.
  *
- * @param peers all 1, 3 or 5 controllers, this one included. Once the cluster exists its Raft log
- *     says who the members are, and this list only overrides their addresses.
+ * @param peers all controllers, an odd number up to 9, this one included. Once the cluster exists
+ *     its Raft log says who the members are, and this list only overrides their addresses.
  * @param bindHost the host to listen on, or empty for the advertised one
  * @param httpAddress the bind address of the metrics and health endpoints, or empty for none
+ * @param site the site label, or empty
  */
 public record ControllerConfig(
     String id,
@@ -23,7 +24,10 @@ public record ControllerConfig(
     String bindHost,
     String httpAddress,
     SecurityConfig security,
-    boolean usesStandbys) {
+    boolean usesStandbys,
+    String site) {
+  /** Three sites of three, so that a restart finds its five peers while a site is down. */
+  public static final int MAX_CONTROLLER_COUNT = 9;
 
   public ControllerConfig(
       String id,
@@ -32,13 +36,22 @@ public record ControllerConfig(
       String bindHost,
       String httpAddress,
       SecurityConfig security) {
-    this(id, dataDirectory, peers, bindHost, httpAddress, security, /* usesStandbys= */ true);
+    this(
+        id,
+        dataDirectory,
+        peers,
+        bindHost,
+        httpAddress,
+        security,
+        /* usesStandbys= */ true,
+        /* site= */ "");
   }
 
   public ControllerConfig {
     peers = List.copyOf(peers);
-    if (peers.size() != 1 && peers.size() != 3 && peers.size() != 5) {
-      throw new IllegalArgumentException("controller count must be 1, 3 or 5, got " + peers.size());
+    if (peers.size() % 2 == 0 || peers.size() > MAX_CONTROLLER_COUNT) {
+      throw new IllegalArgumentException(
+          "controller count must be 1, 3, 5, 7 or 9, got " + peers.size());
     }
     var usedNames = new HashSet<String>();
     for (ControllerPeer peer : peers) {

@@ -146,7 +146,8 @@ public final class RaftReplica implements Closeable {
     ExitUtils.disableSystemExit();
     GRPC_LOGGER.setLevel(Level.SEVERE);
     ControllerConfig config = options.config();
-    var filter = new RpcFilter(options.instrumentation(), options.security().getClock());
+    var filter =
+        new RpcFilter(options.instrumentation(), options.security().getClock(), config.site());
     RaftServer server = null;
     try {
       var historyFile =
@@ -271,6 +272,11 @@ public final class RaftReplica implements Closeable {
   /** Returns the followers that have not answered this leader within a request timeout. */
   public List<String> findSilentFollowerIds() {
     return division.getInfo().isLeader() ? filter.findSilentFollowerIds() : List.of();
+  }
+
+  /** Returns a controller's site label, or an empty string if it is not known. */
+  public String getSite(String controllerId) {
+    return filter.getSite(controllerId);
   }
 
   public Status getStatus() {

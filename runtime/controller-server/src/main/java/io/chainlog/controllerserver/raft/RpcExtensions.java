@@ -2,6 +2,7 @@ package io.chainlog.controllerserver.raft;
 
 import io.chainlog.controllerserver.filter.PeerStatus;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -29,6 +30,7 @@ final class RpcExtensions {
   private static final int CURRENT_FIELD = 1006;
   private static final int HISTORY_FIELD = 1007;
   private static final int CLUSTER_TIME_FIELD = 1008;
+  private static final int SITE_FIELD = 1009;
 
   /** A peer that omits {@link PeerStatus#current} is not current. */
   private static final JsonMapper MAPPER =
@@ -73,6 +75,17 @@ final class RpcExtensions {
     return ByteString.copyFrom(
             reply.getUnknownFields().getField(HISTORY_FIELD).getLengthDelimitedList())
         .asReadOnlyByteBuffer();
+  }
+
+  static UnknownFieldSet encodeSite(String site) {
+    return encodeBytesField(SITE_FIELD, site.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns the site label in a status reply, or an empty string. */
+  static String getSite(Message reply) {
+    return ByteString.copyFrom(
+            reply.getUnknownFields().getField(SITE_FIELD).getLengthDelimitedList())
+        .toStringUtf8();
   }
 
   static long getGroupId(RaftRpcRequestProto header) {

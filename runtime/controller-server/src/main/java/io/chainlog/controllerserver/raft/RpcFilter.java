@@ -47,6 +47,11 @@ final class RpcFilter {
   /** Nodes poll only the leader, so its requests take the cluster time to the followers. */
   private final CredentialClock clock;
 
+  private final String site;
+
+  /** From the last status reply of each peer. */
+  private final Map<String, String> sitesByPeerId = new ConcurrentHashMap<>();
+
   private final LeaderWatch leaderWatch = new LeaderWatch();
   private final SenderVerifier verifier = new SenderVerifier();
   private final Map<RaftPeerId, FilteredLogAppender> appenders = new ConcurrentHashMap<>();
@@ -69,9 +74,18 @@ final class RpcFilter {
 
   private record Candidacy(long term, VoteTally tally, CountDownLatch majorityReached) {}
 
-  RpcFilter(ControllerInstrumentation instrumentation, CredentialClock clock) {
+  RpcFilter(ControllerInstrumentation instrumentation, CredentialClock clock, String site) {
+    this.site = site;
     this.clock = clock;
     this.instrumentation = instrumentation;
+  }
+
+  /** Returns the site of this controller or of a peer that has answered it, or an empty string. */
+  String getSite(String controllerId) {
+    LocalVoter voter = startedVoter;
+    return voter != null && voter.getDivision().getId().toString().equals(controllerId)
+        ? site
+        : sitesByPeerId.getOrDefault(controllerId, "");
   }
 
   void attachVoter(LocalVoter voter) {
@@ -136,9 +150,9 @@ final class RpcFilter {
     LocalVoter voter = getVoter();
     if (RpcExtensions.decodeStatus(request, StatusQuery.class).isPresent()) {
       RequestVoteReplyProto status = callPeer(rpc, request);
-      verifier.recordReply(
-          request.getServerRequest().getReplyId().toStringUtf8(),
-          RpcExtensions.getIncarnation(status));
+      String peerId = request.getServerRequest().getReplyId().toStringUtf8();
+      verifier.recordReply(peerId, RpcExtensions.getIncarnation(status));
+      sitesByPeerId.put(peerId, RpcExtensions.getSite(status));
       return status;
     }
     if (stateStalled || !voter.testFilter(allowsVote(request))) {
@@ -212,6 +226,7 @@ final class RpcFilter {
       return createRefusal(request).toBuilder()
           .setUnknownFields(RpcExtensions.encodeStatus(voter.createStatus()))
           .mergeUnknownFields(RpcExtensions.encodeIncarnation(verifier.getOwnIncarnation()))
+          .mergeUnknownFields(RpcExtensions.encodeSite(site))
           .mergeUnknownFields(RpcExtensions.encodeHistory(voter.getStateMachine().getHistory()))
           .build();
     }

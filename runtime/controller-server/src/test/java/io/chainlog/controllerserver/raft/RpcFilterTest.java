@@ -67,7 +67,7 @@ class RpcFilterTest {
 
   @TempDir Path root;
   private final RpcFilter filter =
-      new RpcFilter(ControllerInstrumentation.NONE, new CredentialClock());
+      new RpcFilter(ControllerInstrumentation.NONE, new CredentialClock(), "");
   private TestReplica replica;
   private LocalVoter voter;
   private RaftServer server;

@@ -46,7 +46,17 @@ public final class ClusterCommand {
   }
 
   static final class ShapeOptions {
-    @Option(names = "--nodes", paramLabel = "COUNT", description = "Default: 4.")
+    @Option(
+        names = "--sites",
+        paramLabel = "LABEL",
+        split = ",",
+        description = "Sites to which the nodes and the controllers belong in turn. Default: none.")
+    List<String> sites = List.of();
+
+    @Option(
+        names = "--nodes",
+        paramLabel = "COUNT",
+        description = "Default: 4, or 2 for each site.")
     @Nullable Integer nodeCount;
 
     @Option(names = "--controllers", paramLabel = "COUNT", description = "Default: 3.")
@@ -89,6 +99,7 @@ public final class ClusterCommand {
             .setLogCount(shape.logCount)
             .setChainLength(shape.chainLength)
             .setBasePort(shape.basePort)
+            .setSites(shape.sites)
             .setSecure(shape.isSecure)
             .setDetached(true)
             .setDevelopment(true)
