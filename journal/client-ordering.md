@@ -77,3 +77,23 @@ asynchronously, and the thread's next append, submitted after the callback had r
 | Refuse it synchronously | Its result precedes that of the failed append, so callbacks that repeat their append change the order. |
 | Make its refusal a `StreamFailure` | That refuses the repeat of the first append asynchronously, which needs a failure of its own, and so on for as long as the thread appends. |
 | Refuse later appends synchronously until its result is delivered | Chosen: `SubmissionGuard`. A synchronous refusal is seen, so the sequence ends. |
+
+## An unknown append that commits late
+
+An append that timed out could still be in a socket, and commit after the appends that the application submitted next. On one connection
+it cannot: the head keeps a connection's order. It can on a connection that the client has replaced, or at a node that becomes head again.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse an id below the client's highest, as for Kafka batches | Request ids may be in any order. |
+| A session number for each client in the log | Durable, but it changes the client index and its copies, and two processes of one client id would fence each other. |
+| Repeat the unknown append until it is stored, before the next one | No protocol change. But it turns "may commit" into "will commit, hours later", and a gateway must keep the payloads of client ids that never return. |
+| An epoch in every append | It changes the frame that the node parses in place, for a value that rarely changes. |
+| `DeclareStream`: the head's epoch and the replaced connections, once for each connection and head | Chosen. One frame of 29 bytes without a response; an append costs the head two comparisons. Not measured. |
+
+An append is valid only in the term that contains its declared epoch. The lower bound stops the delayed attempt. The upper bound stops the
+later append from entering a stale head before the term in which the delayed one is still valid. That bound ends 4 s after the declaration,
+or a client that outlives a restore to lower epochs could never append again.
+
+A wrong guess: that a head's pipeline spans one term. It survives epochs that the node never saw, so its held appends are now redirected then.
+`AbandonedAppendScenarioTest` fails in all 10 seeds under each of the mutations `admit-replaced-connection` and `admit-append-of-earlier-term`.

@@ -9,6 +9,7 @@ public record ProtocolOptions(int bits) {
   private static final int EXTENDED_RESPONSES = 2;
   private static final int UNDECIDABLE_REQUESTS = 4;
   private static final int GRANTED_OPTIONS = 8;
+  private static final int STREAM_DECLARATIONS = 0x10;
 
   /** A node refuses a connection without these, which only the client of release 1.0.0 lacks. */
   public static final ProtocolOptions REQUIRED =
@@ -18,7 +19,8 @@ public record ProtocolOptions(int bits) {
   public static final ProtocolOptions RELEASE_1_1 =
       new ProtocolOptions(REQUIRED.bits | UNDECIDABLE_REQUESTS);
 
-  public static final ProtocolOptions ALL = new ProtocolOptions(RELEASE_1_1.bits | GRANTED_OPTIONS);
+  public static final ProtocolOptions ALL =
+      new ProtocolOptions(RELEASE_1_1.bits | GRANTED_OPTIONS | STREAM_DECLARATIONS);
 
   /** Returns whether {@link ErrorCode#REQUEST_UNDECIDABLE} may be sent. */
   public boolean hasUndecidableRequests() {
@@ -28,6 +30,11 @@ public record ProtocolOptions(int bits) {
   /** Returns whether {@link Response.Welcome} lists the options that the node has granted. */
   public boolean hasGrantedOptions() {
     return (bits & GRANTED_OPTIONS) != 0;
+  }
+
+  /** Returns whether the node takes {@link Request.DeclareStream}, and names the connection. */
+  public boolean hasStreamDeclarations() {
+    return hasGrantedOptions() && (bits & STREAM_DECLARATIONS) != 0;
   }
 
   /** Returns the options that a node of this release grants to a request for these. */

@@ -63,6 +63,16 @@ public sealed interface Request {
   }
 
   /**
+   * Makes the connection's later {@link Append}s to the log valid only while this node has been its
+   * head without interruption since {@code headEpoch}. It has no response.
+   *
+   * @param formerConnectionId 0, or a connection to this node of which no further append is
+   *     admitted
+   */
+  record DeclareStream(int correlationId, int logId, long headEpoch, long formerConnectionId)
+      implements LogRequest {}
+
+  /**
    * Answered by {@link Response.Acknowledged} or {@link Response.Refused}. A head that loses its
    * role answers its uncommitted appends with {@link Response.OutcomeUnknown}.
    *

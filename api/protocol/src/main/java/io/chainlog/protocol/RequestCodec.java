@@ -45,6 +45,7 @@ public final class RequestCodec {
   private static final int UNSUBSCRIBE = 13;
   private static final int ADMIN = 14;
   private static final int FIND_SIZE_BOUNDARY = 15;
+  private static final int DECLARE_STREAM = 22;
   private static final int WATCH_ROUTE = 40;
   private static final int REPORT_LATE_APPEND = 41;
 
@@ -70,6 +71,10 @@ public final class RequestCodec {
         output.writeLong(group.maxPriorRequestId());
       }
       output.writeBytes(group.entries());
+    } else if (request instanceof Request.DeclareStream declaration) {
+      beginLogFrame(output, DECLARE_STREAM, declaration)
+          .writeLong(declaration.headEpoch())
+          .writeLong(declaration.formerConnectionId());
     } else if (request instanceof Request.Hello hello) {
       beginFrame(output, HELLO, correlationId)
           .writeShort(hello.options().bits())
@@ -172,6 +177,8 @@ public final class RequestCodec {
       case APPEND_CONDITIONAL_GROUP_TYPE ->
           new Request.AppendGroup(
               id, frame.readInt(), frame.readLong(), frame.readLong(), readGroup(frame));
+      case DECLARE_STREAM ->
+          new Request.DeclareStream(id, frame.readInt(), frame.readLong(), frame.readLong());
       case READ ->
           new Request.Read(id, frame.readInt(), frame.readLong(), frame.readInt(), frame.readInt());
       case GET_OFFSET_RANGE -> new Request.GetOffsetRange(id, frame.readInt());

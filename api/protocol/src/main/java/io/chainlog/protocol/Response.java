@@ -20,7 +20,8 @@ public sealed interface Response {
       String nodeId,
       int maxPayloadBytes,
       long topicGeneration,
-      ProtocolOptions options)
+      ProtocolOptions options,
+      long connectionId)
       implements Response {
     public Welcome(
         int correlationId,
@@ -34,7 +35,8 @@ public sealed interface Response {
           nodeId,
           maxPayloadBytes,
           topicGeneration,
-          ProtocolOptions.RELEASE_1_1);
+          ProtocolOptions.RELEASE_1_1,
+          0);
     }
   }
 

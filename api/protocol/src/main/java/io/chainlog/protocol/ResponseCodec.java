@@ -69,6 +69,9 @@ public final class ResponseCodec {
       if (welcome.options().hasGrantedOptions()) {
         output.writeShort(welcome.options().bits());
       }
+      if (welcome.options().hasStreamDeclarations()) {
+        output.writeLong(welcome.connectionId());
+      }
     } else if (response instanceof Response.Pong) {
       beginFrame(output, PONG, correlationId);
     } else if (response instanceof Response.Stopping) {
@@ -113,14 +116,7 @@ public final class ResponseCodec {
     int type = frame.readUnsignedByte();
     int id = frame.readInt();
     return switch (type) {
-      case WELCOME, WELCOME_WITH_OPTIONS ->
-          new Response.Welcome(
-              id,
-              frame.readLong(),
-              readString(frame),
-              frame.readInt(),
-              frame.readLong(),
-              type == WELCOME ? ProtocolOptions.RELEASE_1_1 : readGrantedOptions(frame));
+      case WELCOME, WELCOME_WITH_OPTIONS -> readWelcome(id, type == WELCOME_WITH_OPTIONS, frame);
       case PONG -> new Response.Pong(id);
       case STOPPING -> new Response.Stopping(id);
       case TOPIC -> readTopic(id, frame);
@@ -141,8 +137,18 @@ public final class ResponseCodec {
     };
   }
 
-  private static ProtocolOptions readGrantedOptions(ByteBuf frame) {
+  private static Response readWelcome(int correlationId, boolean hasOptions, ByteBuf frame) {
+    long clusterId = frame.readLong();
+    String nodeId = readString(frame);
+    int maxPayloadBytes = frame.readInt();
+    long topicGeneration = frame.readLong();
+    ProtocolOptions options = hasOptions ? readGrantedOptions(frame) : ProtocolOptions.RELEASE_1_1;
+    long connectionId = options.hasStreamDeclarations() ? frame.readLong() : 0;
+    return new Response.Welcome(
+        correlationId, clusterId, nodeId, maxPayloadBytes, topicGeneration, options, connectionId);
+  }
 
+  private static ProtocolOptions readGrantedOptions(ByteBuf frame) {
     var options = new ProtocolOptions(frame.readUnsignedShort());
     if (!options.hasGrantedOptions()) {
       throw new MalformedDataException(

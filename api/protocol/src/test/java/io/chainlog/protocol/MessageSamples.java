@@ -43,6 +43,7 @@ final class MessageSamples {
             id, logId, random.nextLong(), random.nextInt(), random.nextBoolean()),
         new Request.ReportLateAppend(
             id, logId, createText(), random.nextInt(), random.nextBoolean(), random.nextBoolean()),
+        new Request.DeclareStream(id, logId, random.nextLong(), random.nextLong()),
         new Request.Append(id, logId, random.nextLong(), createEntry()),
         new Request.AppendGroup(id, logId, random.nextLong(), random.nextLong(), createEntry()),
         new Request.AppendGroup(id, logId, random.nextLong(), createEntry()),
@@ -71,7 +72,10 @@ final class MessageSamples {
             createText(),
             random.nextInt(),
             random.nextLong(),
-            random.nextBoolean() ? ProtocolOptions.ALL : ProtocolOptions.RELEASE_1_1),
+            ProtocolOptions.ALL,
+            random.nextLong()),
+        new Response.Welcome(
+            id, random.nextLong(), createText(), random.nextInt(), random.nextLong()),
         new Response.Pong(id),
         new Response.Stopping(id),
         new Response.Topic(

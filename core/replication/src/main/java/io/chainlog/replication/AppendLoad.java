@@ -17,7 +17,7 @@ public final class AppendLoad {
     uncommittedBytes += byteCount;
   }
 
-  /** Lets the heads drop the connection's appends that they have not admitted. */
+  /** No head admits a further append of the connection, which has closed or was replaced. */
   public void markClosed() {
     closed = true;
   }

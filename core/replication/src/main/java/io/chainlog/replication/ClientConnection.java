@@ -28,6 +28,9 @@ public interface ClientConnection {
   /** Returns the same object for the life of the connection. */
   AppendLoad getAppendLoad();
 
+  /** Returns the same object for the life of the connection. */
+  DeclaredEpochs getDeclaredEpochs();
+
   /** Returns the limit for new entries. A retry of a stored entry may exceed it. */
   default int getMaxPayloadBytes() {
     return EntryFormat.MAX_PAYLOAD_BYTES;

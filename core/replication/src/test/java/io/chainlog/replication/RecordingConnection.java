@@ -36,6 +36,11 @@ public final class RecordingConnection implements ClientConnection {
   }
 
   @Override
+  public DeclaredEpochs getDeclaredEpochs() {
+    return new DeclaredEpochs();
+  }
+
+  @Override
   public AppendLoad getAppendLoad() {
     return load;
   }

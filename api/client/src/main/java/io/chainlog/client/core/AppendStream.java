@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Appends fail only as a suffix of the stream, so none can pass one that failed. After a final
  * refusal the stream drains first, so that the later appends end as refused and not as unknown.
+ * {@link StreamDeclarations} keeps an unknown one from passing the appends that follow it.
  */
 final class AppendStream extends PendingOperation {
   private static final long RETRY_BASE_NANOS = 4_000_000;
@@ -140,6 +141,7 @@ final class AppendStream extends PendingOperation {
   void handleResponse(PendingAppend append, Response response) {
     long nowNanos = context.getNowNanos();
     EndpointSession source = Objects.requireNonNull(session);
+    source.getDeclarations().recordAppendResponse();
     append.correlationId = 0;
     window.removeAttempt(append.entry.length);
     if (response instanceof Response.Acknowledged acknowledged
@@ -158,6 +160,10 @@ final class AppendStream extends PendingOperation {
       return;
     }
     log.learnRoute(response);
+    if (response instanceof Response.Refused refused && refused.code() == ErrorCode.NOT_HEAD) {
+      log.renewHeadEpoch();
+      source.getDeclarations().forgetDeclaration(log);
+    }
     append.hasUnresolvedAttempt |= !(response instanceof Response.Refused);
     if (response instanceof Response.Refused refused
         && refused.code().isRetryable()
@@ -353,6 +359,7 @@ final class AppendStream extends PendingOperation {
 
   private void sendAppend(EndpointSession head, PendingAppend append, long nowNanos) {
     long previousRequestId = linkTarget == null ? Request.NO_REQUEST_ID : linkTarget.getRequestId();
+    head.getDeclarations().declareStream(log);
     append.correlationId = head.addHandler(append, nowNanos);
     head.sendRequest(
         new Request.Append(append.correlationId, log.getLogId(), previousRequestId, append.entry));

@@ -7,6 +7,7 @@ import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ final class CachedRoute {
   private final LogName name;
   private final CoreContext context;
   private LogRoute route;
+
+  /** An epoch of the present head. It rises only with the head, which need not know later ones. */
+  private long headEpoch;
 
   /** The addresses of the last route that had any. */
   private List<String> lastMembers = List.of();
@@ -37,6 +41,7 @@ final class CachedRoute {
     this.name = name;
     this.context = context;
     this.route = route;
+    headEpoch = route.epoch();
     lastRefreshNanos = context.getNowNanos() - RESOLUTION_INTERVAL_NANOS;
     lastAcknowledgementNanos = lastRefreshNanos;
     nextReaderIndex = context.random.nextInt(1 << 16);
@@ -50,6 +55,7 @@ final class CachedRoute {
   /** Epochs of different generations are not comparable, so the route is always replaced. */
   void recordResolution(LogRoute resolvedRoute, long generation) {
     setRoute(resolvedRoute);
+    renewHeadEpoch();
     topicGeneration = generation;
   }
 
@@ -80,6 +86,15 @@ final class CachedRoute {
 
   long getEpoch() {
     return route.epoch();
+  }
+
+  long getHeadEpoch() {
+    return headEpoch;
+  }
+
+  /** The head may have had an interruption of which this client saw no route. */
+  void renewHeadEpoch() {
+    headEpoch = route.epoch();
   }
 
   List<String> getAddresses() {
@@ -167,7 +182,11 @@ final class CachedRoute {
   }
 
   private void setRoute(LogRoute newRoute) {
+    String formerHead = getHeadAddress();
     route = newRoute;
+    if (!Objects.equals(formerHead, getHeadAddress())) {
+      renewHeadEpoch();
+    }
     if (!newRoute.addresses().isEmpty()) {
       lastMembers = newRoute.addresses();
     }

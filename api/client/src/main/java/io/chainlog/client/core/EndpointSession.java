@@ -50,6 +50,8 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   private final IntObjectHashMap<ResponseHandler> handlers = new IntObjectHashMap<>(4);
   private final Set<PendingOperation> waiters = new LinkedHashSet<>(2);
 
+  private final StreamDeclarations declarations = new StreamDeclarations(this);
+
   /** Up to an eighth of the silence timeout, so that clients do not all reconnect at once. */
   private final long silenceJitterNanos;
 
@@ -228,6 +230,10 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
       closeConnection(
           createFailure(ErrorCode.UNAVAILABLE, "a request timed out behind an abandoned response"));
     }
+  }
+
+  StreamDeclarations getDeclarations() {
+    return declarations;
   }
 
   RoundTripEstimator getRoundTrips() {
@@ -438,6 +444,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
       closeConnection(createFailure(ErrorCode.UNAVAILABLE, "no response for " + silenceMs + " ms"));
     }
     connection = opened;
+    declarations.recordConnection((Response.Welcome) response);
     hasHandshakeFailed = false;
     lastFailure = null;
     context.hasReachedCluster = true;

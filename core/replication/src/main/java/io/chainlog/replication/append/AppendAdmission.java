@@ -92,6 +92,10 @@ final class AppendAdmission {
       return refuseAppend(
           connection, append, ErrorCode.DISK_FULL, "the disk of a chain member is full");
     }
+    if (connection.getAppendLoad().isClosed()) {
+      return refuseAppend(
+          connection, append, ErrorCode.UNAVAILABLE, "the client has replaced this connection");
+    }
     if (followsDrop) {
       return refuseAppend(
           connection, append, ErrorCode.PREDECESSOR_MISSING, "an earlier append was not admitted");

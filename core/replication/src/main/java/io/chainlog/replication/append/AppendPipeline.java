@@ -10,6 +10,7 @@ import io.chainlog.replication.Ticks;
 import io.chainlog.replication.chain.MemberRole;
 import io.chainlog.replication.metrics.AppendTimer;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * The head's handling of appends, from arrival to acknowledgement. It lasts while the replica stays
@@ -28,12 +29,17 @@ public final class AppendPipeline {
   private final AppendTimer timer;
 
   private MemberRole role;
+
+  /** This node is known to be the head of every epoch from this one to that of {@code role}. */
+  private long firstEpoch;
+
   private boolean outOfSpace;
   private long sealNanos;
 
   public AppendPipeline(AppendServices services, MemberRole role) {
     this.services = services;
     this.role = role;
+    this.firstEpoch = role.getEpoch();
     this.sealNanos = services.scheduler().getMonotonicNanos();
     this.sequencer = new AppendSequencer(services);
     this.timer =
@@ -46,12 +52,17 @@ public final class AppendPipeline {
     this.clientQueues = new ClientQueues(services, sequencer.getEntries(), this::admitHeldAppend);
   }
 
-  /** Continues in the next epoch, of which this replica is head as well. */
   public void setOutOfSpace(boolean value) {
     outOfSpace = value;
   }
 
+  /** Continues in a later epoch, of which this replica is head as well. */
   public void setRole(MemberRole role) {
+    // An epoch in between may have had another head, which took later appends of these clients.
+    if (role.getEpoch() > this.role.getEpoch() + 1) {
+      firstEpoch = role.getEpoch();
+      redirectHeldAppends();
+    }
     sequencer.getBulkWindow().resetBaseLatency();
     this.role = role;
   }
@@ -66,6 +77,13 @@ public final class AppendPipeline {
               Stage.ARRIVAL,
               ErrorCode.INVALID_ARGUMENT,
               "previousRequestId=" + append.getPreviousRequestId() + " must be at least -1");
+      return;
+    }
+    if (!append.isGroup()
+        && !connection
+            .getDeclaredEpochs()
+            .allowsAppend(append.getLogId(), firstEpoch, role.getEpoch(), services.scheduler())) {
+      redirectAppend(connection, append);
       return;
     }
     if (connection.getDroppedAppends().checkFollowsDrop(Stage.ARRIVAL, append)) {
@@ -184,11 +202,20 @@ public final class AppendPipeline {
   public void closePipeline() {
     sequencer.abandonAppends();
     timer.recordFlush(sequencer.getEntries().getFirstOffset());
-    clientQueues.removeAppends(this::redirectAppend);
-    for (HeldAppend held; (held = waiting.pollAppend(/* includesBulk= */ true)) != null; ) {
-      redirectAppend(held);
-    }
+    redirectHeldAppends();
     heldAccount.releaseAll();
+  }
+
+  private void redirectHeldAppends() {
+    Consumer<HeldAppend> redirection =
+        held -> {
+          releaseAppend(held);
+          redirectAppend(held.connection, held.append);
+        };
+    clientQueues.removeAppends(redirection);
+    for (HeldAppend held; (held = waiting.pollAppend(/* includesBulk= */ true)) != null; ) {
+      redirection.accept(held);
+    }
   }
 
   /**
@@ -223,14 +250,10 @@ public final class AppendPipeline {
     return outcome;
   }
 
-  private void redirectAppend(HeldAppend held) {
+  private void redirectAppend(ClientConnection connection, AppendView append) {
     services
         .refuser()
         .refuseAppend(
-            held.connection,
-            held.append,
-            Stage.ARRIVAL,
-            ErrorCode.NOT_HEAD,
-            "the head has changed");
+            connection, append, Stage.ARRIVAL, ErrorCode.NOT_HEAD, "the head has changed");
   }
 }

@@ -97,6 +97,10 @@ public final class MemberRole implements EpochRole {
     return receiver == null;
   }
 
+  public long getEpoch() {
+    return epoch;
+  }
+
   /** Returns whether this member has seen the epoch's marker commit. */
   public boolean isActive() {
     return active;

@@ -142,6 +142,11 @@ public final class NodeCore {
     router.handleRequest(connection, request);
   }
 
+  /** Safe on any thread. It must precede the {@code Welcome} that carries {@code connectionId}. */
+  public void handleClientOpen(long connectionId, ClientConnection connection) {
+    router.getConnections().addConnection(connectionId, connection);
+  }
+
   public void handleClientClose(ClientConnection connection) {
     components.getHealth().getReconnects().recordClientClose();
     router.handleClientClose(connection);

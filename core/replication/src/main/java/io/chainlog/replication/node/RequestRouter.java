@@ -9,6 +9,7 @@ import io.chainlog.replication.AppendRefusals;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ChainTable;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.ConnectionRegistry;
 import io.chainlog.replication.DroppedAppends;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -26,6 +27,8 @@ final class RequestRouter {
   private final RouteWatchers routeWatchers;
   private final IntFunction<@Nullable Replica> replicaFinder;
 
+  private final ConnectionRegistry connections = new ConnectionRegistry();
+
   /** The replicas to tell when a connection closes. */
   private final Map<ClientConnection, Set<Integer>> subscribedLogIds = new HashMap<>();
 
@@ -42,6 +45,10 @@ final class RequestRouter {
     table.addRouteListener(routeWatchers::handleChainChange);
     table.addDeletionListener(
         (topic, logId) -> routeWatchers.handleLogDeletion(logId, formatDeletion(topic)));
+  }
+
+  ConnectionRegistry getConnections() {
+    return connections;
   }
 
   void handleAppend(ClientConnection connection, AppendView append) {
@@ -85,6 +92,15 @@ final class RequestRouter {
           replica.handleLateAppend(connection, report, routeWatchers.countWatchers(report.logId()));
         }
       }
+      case Request.DeclareStream declaration -> {
+        connections.fenceConnection(declaration.formerConnectionId());
+        connection
+            .getDeclaredEpochs()
+            .recordDeclaration(
+                declaration,
+                /* isLogKnown= */ table.findChain(declaration.logId()) != null,
+                node.getScheduler().getMonotonicNanos());
+      }
       case Request.AppendGroup group -> handleAppend(connection, AppendView.wrapGroup(group));
       case Request.Append append ->
           handleAppend(
@@ -109,6 +125,7 @@ final class RequestRouter {
 
   void handleClientClose(ClientConnection connection) {
     connection.getAppendLoad().markClosed();
+    connections.removeConnection(connection);
     routeWatchers.handleClientClose(connection);
     for (int logId :
         Objects.requireNonNullElse(subscribedLogIds.remove(connection), Set.<Integer>of())) {

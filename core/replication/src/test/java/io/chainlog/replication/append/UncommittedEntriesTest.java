@@ -8,6 +8,7 @@ import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendLoad;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.DeclaredEpochs;
 import io.chainlog.replication.DroppedAppends;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +21,11 @@ class UncommittedEntriesTest {
   private final List<Long> acknowledgedOffsets = new ArrayList<>();
   private final ClientConnection connection =
       new ClientConnection() {
+        @Override
+        public DeclaredEpochs getDeclaredEpochs() {
+          return new DeclaredEpochs();
+        }
+
         @Override
         public AppendLoad getAppendLoad() {
           return new AppendLoad();

@@ -9,6 +9,7 @@ import io.chainlog.protocol.Response;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.AppendLoad;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.DeclaredEpochs;
 import io.chainlog.replication.DroppedAppends;
 import io.chainlog.replication.RecordingConnection;
 import java.util.ArrayDeque;
@@ -151,6 +152,11 @@ final class RouteWatchersTest implements Scheduler {
   private final class RecordingConnection implements ClientConnection {
     private final DroppedAppends droppedAppends = new DroppedAppends();
     private final AppendLoad appendLoad = new AppendLoad();
+
+    @Override
+    public DeclaredEpochs getDeclaredEpochs() {
+      return new DeclaredEpochs();
+    }
 
     @Override
     public AppendLoad getAppendLoad() {

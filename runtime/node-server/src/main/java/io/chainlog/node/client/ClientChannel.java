@@ -1,5 +1,6 @@
 package io.chainlog.node.client;
 
+import io.chainlog.replication.DeclaredEpochs;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.RecordBatch;
@@ -38,6 +39,7 @@ final class ClientChannel implements ClientConnection {
   private final ClientLoop loop;
   private final ClientSession session;
   private final AppendLoad appendLoad = new AppendLoad();
+  private final DeclaredEpochs declaredEpochs = new DeclaredEpochs();
   private final DroppedAppends droppedAppends;
 
   /** The bytes of batches that the core has sent and the client loop has not encoded yet. */
@@ -65,6 +67,11 @@ final class ClientChannel implements ClientConnection {
     this.loop = loop;
     this.session = session;
     this.droppedAppends = new DroppedAppends(loop.getDropBudget());
+  }
+
+  @Override
+  public DeclaredEpochs getDeclaredEpochs() {
+    return declaredEpochs;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.chainlog.node.client;
 
+import java.security.SecureRandom;
 import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.FrameFormat;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientHandshake extends ByteToMessageDecoder {
   private static final long TIMEOUT_SECONDS = 30;
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final NodeRuntime runtime;
   private final @Nullable String limitMessage;
@@ -126,7 +128,7 @@ hello.options().selectKnownOptions(),            runtime.config().maxPayloadByte
             runtime.clusterId().get(),
             runtime.identity().nodeId(),
             session.maxPayloadBytes(),
-            session.topicGeneration(), session.options()));
+            session.topicGeneration(), session.options(), RANDOM.nextLong() | 1));
   }
 
   private void refuseConnection(ChannelHandlerContext context, ErrorCode code, String message) {

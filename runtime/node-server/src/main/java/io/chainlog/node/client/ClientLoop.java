@@ -129,6 +129,7 @@ final class ClientLoop {
   ClientChannel addClient(Channel channel, ClientSession session, Response.Welcome welcome) {
     var client = new ClientChannel(channel, this, session);
     sessionChecker.addClient(client);
+    dispatcher.dispatchOpen(welcome.connectionId(), client);
     client.sendLocalResponse(welcome);
     channel
         .pipeline()

@@ -123,6 +123,11 @@ final class RequestDispatcher {
     }
   }
 
+  /** Runs on a client loop. */
+  void dispatchOpen(long connectionId, ClientChannel client) {
+    core.handleClientOpen(connectionId, client);
+  }
+
   void dispatchClose(ClientChannel client) {
     core.handleClientClose(client);
     client.getDroppedAppends().releaseBudget();
@@ -139,7 +144,8 @@ final class RequestDispatcher {
         (code, message) ->
             client.sendResponse(new Response.Refused(request.correlationId(), code, message, null));
     return switch (request) {
-      case Request.Ping _, Request.GrantCredit _, Request.Unsubscribe _ -> true;
+      // A declaration only restricts appends, and names a connection by its secret id.
+      case Request.Ping _, Request.GrantCredit _, Request.Unsubscribe _, Request.DeclareStream _ -> true;
       case Request.GetTopic topic ->
           authorizeTopic(refuser, topic.name(), permissions::coversTopic);
       case Request.GetRoute route -> authorizeLog(refuser, route.logId(), permissions::coversTopic);

@@ -6,6 +6,7 @@ import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendLoad;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.DeclaredEpochs;
 import io.chainlog.replication.DroppedAppends;
 import io.chainlog.simulator.invariant.SentRequest;
 import io.chainlog.simulator.runtime.Network;
@@ -29,6 +30,7 @@ public final class ClientLink implements ClientConnection {
 
   private final DroppedAppends droppedAppends = new DroppedAppends();
   private final AppendLoad appendLoad = new AppendLoad();
+  private final DeclaredEpochs declaredEpochs = new DeclaredEpochs();
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final Consumer<Response> responseHandler;
@@ -99,7 +101,9 @@ public final class ClientLink implements ClientConnection {
     }
     SentRequest sent = cluster.getChecker().recordRequest(request);
     if (sent != null
-        && !(request instanceof Request.GrantCredit || request instanceof Request.Unsubscribe)) {
+        && !(request instanceof Request.GrantCredit
+            || request instanceof Request.Unsubscribe
+            || request instanceof Request.DeclareStream)) {
       sentRequests.put(request.correlationId(), sent);
     }
     requests.sendReliably(request, () -> deliverRequest(request));
@@ -145,6 +149,11 @@ public final class ClientLink implements ClientConnection {
   }
 
   @Override
+  public DeclaredEpochs getDeclaredEpochs() {
+    return declaredEpochs;
+  }
+
+  @Override
   public AppendLoad getAppendLoad() {
     return appendLoad;
   }
@@ -176,14 +185,19 @@ public final class ClientLink implements ClientConnection {
 
   private void handleRequest(NodeProcess process, Request request) {
     switch (request) {
-      case Request.Hello _ ->
-          sendResponse(
-              new Response.Welcome(
-                  request.correlationId(),
-                  process.getStore().getClusterId(),
-                  node.getName(),
-                  EntryFormat.MAX_PAYLOAD_BYTES,
-                  0));
+      case Request.Hello hello -> {
+        long connectionId = cluster.getLoop().getRandom().nextLong() | 1;
+        process.getCore().handleClientOpen(connectionId, this);
+        sendResponse(
+            new Response.Welcome(
+                request.correlationId(),
+                process.getStore().getClusterId(),
+                node.getName(),
+                EntryFormat.MAX_PAYLOAD_BYTES,
+                0,
+                hello.options().selectKnownOptions(),
+                connectionId));
+      }
       case Request.Append append -> {
         byte[] buffer = append.entry().clone();
         var view =
