@@ -26,7 +26,7 @@ final class ClientMerger {
   private final CheckpointRequests checkpoints;
   private final DiskSpace space;
   private final MergeSelector<ClientRun> selector;
-  private Set<Integer> indexIds = Set.of();
+  private Set<Integer> indexIds;
 
   /** Runs with a recent read error. Merges omit them, so that the other runs do not accumulate. */
   private final Set<ClientRun> unreadableRuns = new HashSet<>();
@@ -41,6 +41,7 @@ final class ClientMerger {
     this.storeState = storeState;
     this.checkpoints = checkpoints;
     this.space = space;
+    this.indexIds = storeState.getLogIdsByIndexId().keySet();
     this.selector =
         new MergeSelector<>(
             Math.ceilDiv(dataFileBytes, DATA_BYTES_PER_RUN_BYTE), ClientRun::byteCount);

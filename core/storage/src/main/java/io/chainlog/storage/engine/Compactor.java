@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Scans data files without their index, one at a time, and writes the batches that it finds to a
- * copy file: the live batches of a file that is damaged or mostly dead, and the batches of a
- * suspect file that a log lacks. A live batch that the scan does not find becomes missing and
- * suspect.
+ * copy file: the live batches of a file that is damaged, mostly dead or due for an erasure, and the
+ * batches of a suspect file that a log lacks. A live batch that the scan does not find becomes
+ * missing and suspect.
  */
 final class Compactor {
   private static final int STEP_BYTES = 2 << 20;
@@ -45,13 +45,18 @@ final class Compactor {
   private final CopyWriter copyWriter;
   private final IntFunction<@Nullable SharedFileLog> logsById;
   private final CompactionPolicy policy = new CompactionPolicy();
+  private final ErasureSchedule erasures;
 
   /** The damaged files to evacuate, with the operations that wait for them. */
   private final Map<DataFile, List<Runnable>> repairs = new LinkedHashMap<>();
 
   private final Map<DataFile, Backoff> suspectBackoffs = new HashMap<>();
   private ArrayDeque<DataFile> sparseFiles = new ArrayDeque<>();
+  private ArrayDeque<DataFile> erasureFiles = new ArrayDeque<>();
   private boolean running;
+
+  /** Whether the running scan only erases dead batches, and is therefore paced. */
+  private boolean erasing;
 
   Compactor(
       StoreRuntime runtime,
@@ -66,6 +71,12 @@ final class Compactor {
     this.space = space;
     this.copyWriter = copyWriter;
     this.logsById = logsById;
+    this.erasures = new ErasureSchedule(runtime, checkpoints);
+  }
+
+  /** Has the files with batches of a deleted log rewritten after the next checkpoint. */
+  void recordLogDeletion() {
+    erasures.recordLogDeletion();
   }
 
   /** Runs {@code callback}, possibly inside this call, once no segment is in the damaged file. */
@@ -106,6 +117,7 @@ final class Compactor {
       requestDeletion(deadFileCount);
     }
     sparseFiles = new ArrayDeque<>(policy.selectFiles(storeState.dataFiles, space));
+    erasureFiles = new ArrayDeque<>(erasures.selectDueFiles(storeState.dataFiles));
     startNextFile();
   }
 
@@ -120,16 +132,27 @@ final class Compactor {
             .findFirst()
             .orElse(null);
     DataFile suspectFile = damagedFile == null ? findDueSuspectFile() : null;
+    erasing = false;
     if (damagedFile != null) {
       startScan(damagedFile, /* evacuates= */ true);
     } else if (suspectFile != null) {
       startScan(suspectFile, /* evacuates= */ false);
     } else {
-      sparseFiles.stream()
-          .filter(file -> space.hasCompactionSpaceFor(file.liveBytes))
-          .findFirst()
-          .ifPresent(file -> startScan(file, /* evacuates= */ true));
+      DataFile sparseFile = findMovableFile(sparseFiles);
+      erasing = sparseFile == null;
+      DataFile dataFile = erasing ? findMovableFile(erasureFiles) : sparseFile;
+      if (dataFile != null) {
+        startScan(dataFile, /* evacuates= */ true);
+      }
     }
+  }
+
+  /** A file without live bytes may already have been deleted. */
+  private @Nullable DataFile findMovableFile(ArrayDeque<DataFile> files) {
+    return files.stream()
+        .filter(file -> file.liveBytes > 0 && space.hasCompactionSpaceFor(file.liveBytes))
+        .findFirst()
+        .orElse(null);
   }
 
   private @Nullable DataFile findDueSuspectFile() {
@@ -152,6 +175,7 @@ final class Compactor {
     running = true;
     dataFile.evacuating = evacuates;
     sparseFiles.remove(dataFile);
+    erasureFiles.remove(dataFile);
     // A suspect file may have intact records after the last one that recovery applied.
     runtime
         .tasks()
@@ -170,6 +194,8 @@ final class Compactor {
       finishFile(dataFile);
       return;
     }
+    long startNanos = runtime.scheduler().getMonotonicNanos();
+    int startPosition = scanner.getPosition();
     // A repeated task continues the scan, so the batches are collected outside it.
     var batchesByLog = new TreeMap<Integer, List<RecordBatch>>();
     runtime
@@ -181,9 +207,24 @@ final class Compactor {
                 storeBatches(
                     dataFile,
                     batchesByLog.entrySet().iterator(),
-                    hasMore
-                        ? () -> scanFile(dataFile, scanner)
-                        : () -> storeUncommittedBatches(dataFile)));
+                    () ->
+                        finishStep(
+                            startNanos,
+                            scanner.getPosition() - startPosition,
+                            hasMore
+                                ? () -> scanFile(dataFile, scanner)
+                                : () -> storeUncommittedBatches(dataFile))));
+  }
+
+  /** Paces an erasure, unless the repair of a file waits for it. */
+  private void finishStep(long startNanos, int scannedBytes, Runnable nextStep) {
+    if (erasing && repairs.isEmpty()) {
+      long elapsedNanos = runtime.scheduler().getMonotonicNanos() - startNanos;
+      long delayNanos = ErasureSchedule.computeScanNanos(scannedBytes) - elapsedNanos;
+      runtime.scheduler().schedule(Math.max(0, delayNanos), nextStep);
+    } else {
+      nextStep.run();
+    }
   }
 
   /** Adds the batches of one step, and returns whether more may follow. */

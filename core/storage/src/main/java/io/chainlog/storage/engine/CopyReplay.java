@@ -33,6 +33,8 @@ final class CopyReplay {
       if (log != null && batch != null && !batch.isGap() && log.isMissingBatch(batch)) {
         log.addCopiedBatch(batch, dataFile, record.position() + Frame.BYTES);
         dataFile.length = record.getEndPosition();
+      } else if (batch != null) {
+        dataFile.batchBytes += batch.getByteCount();
       }
     }
     if (dataFile.liveBytes > 0) {

@@ -216,6 +216,8 @@ final class CopyWriter {
     for (Placement placement : placements) {
       if (placement.request.needsBatch(placement.batch)) {
         placement.request.log.addCopiedBatch(placement.batch, dataFile, placement.position);
+      } else {
+        dataFile.batchBytes += placement.batch.getByteCount();
       }
     }
     checkpoints.requestCheckpoint(Priority.LATER);

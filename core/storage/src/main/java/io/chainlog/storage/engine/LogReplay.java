@@ -59,6 +59,8 @@ final class LogReplay {
       log.lastTimestampMs = Math.max(log.lastTimestampMs, record.frame().argument());
     } else if (stopped || (endUnknown && !provesContinuity(record))) {
       stopped = true;
+      RecordBatch batch = record.batch();
+      dataFile.batchBytes += batch == null ? 0 : batch.getByteCount();
     } else {
       epochUnknown = false;
       applyChange(dataFile, record);

@@ -209,6 +209,7 @@ public final class SharedFileStore implements NodeStore {
       stream.appendRepeatedRecord(RecordType.DELETE, logId, 0, 0);
       log.markDeleted();
       cache.recordLogDeletion();
+      compactor.recordLogDeletion();
       state.deleteLog(logId);
       checkpoints.requestCheckpoint(Priority.SOON);
     }

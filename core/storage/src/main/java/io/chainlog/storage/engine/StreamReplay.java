@@ -89,6 +89,7 @@ final class StreamReplay {
           "file={} ends with a partial write at position={}",
           first.dataFile.file.name(),
           first.position);
+      first.dataFile.batchBytes++;
     }
     state.logs.keySet().forEach(logId -> getReplay(logId).finishReplay(replayedFiles, hasTornEnd));
     return replayedFiles;

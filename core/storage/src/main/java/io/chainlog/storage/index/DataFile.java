@@ -10,7 +10,10 @@ public final class DataFile {
   /** The end of the last record whose write has completed. */
   public int length;
 
-  /** The bytes of all batches in the file. */
+  /**
+   * The bytes of all batches in the file, and one for a partial write. It exceeds {@link
+   * #liveBytes} whenever the file may hold an entry that no log refers to.
+   */
   public int batchBytes;
 
   /** The bytes that segments refer to. It is 0 only if none does. */
