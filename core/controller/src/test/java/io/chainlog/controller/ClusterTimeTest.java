@@ -8,7 +8,6 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.controller.retention.ClockEstimator;
 import io.chainlog.controller.retention.RecordedTimeTracker;
-import io.chainlog.testkit.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -39,11 +38,12 @@ class ClusterTimeTest {
         .contains("node n0 is 30 days");
   }
 
-  @Test
-  void leavesTimeUnknownIfTheOnlyTwoClocksDisagree() {
+  @ParameterizedTest
+  @ValueSource(longs = {4000, 86_400_000})
+  void leavesTimeUnknownIfTheOnlyTwoClocksDisagree(long skewMs) {
     var cluster = new ModelCluster(1);
 
-    cluster.nodes.getFirst().clockSkewMs = DAY_MS;
+    cluster.nodes.getFirst().clockSkewMs = skewMs;
     cluster.runFor(3000);
 
     assertThat(cluster.nodes.getFirst().clusterTime).isEqualTo(ClusterTime.UNKNOWN);
@@ -188,17 +188,23 @@ class ClusterTimeTest {
         .isEqualTo(isLeaderWrong ? new ClusterTime(trueTimeMs, 1) : ClusterTime.PENDING);
   }
 
-  @Test
-  @ExpectedFailure(bug = "history-1", message = "time after a leader change")
-  void ignoresHostThatIsSlowByLessThanAgeOfRecordedTime() {
+  /** The readings equal those of a fast clock beside a correct one, so only a wait is right. */
+  @ParameterizedTest
+  @ValueSource(longs = {-1100, -4000})
+  void leavesTimePendingWhileHostIsSlowByLessThanAgeOfRecordedTime(long skewMs) {
     var cluster = new ModelCluster(2);
     long trueTimeMs = cluster.scheduler.getWallClockMillis();
-    cluster.nodes.getFirst().clockSkewMs = -4000;
+    cluster.nodes.getFirst().clockSkewMs = skewMs;
     var clock = new ClockEstimator(() -> trueTimeMs, () -> trueTimeMs - 10_000, Stream::empty);
 
     cluster.nodes.forEach(node -> clock.recordPoll(node.createPoll(), 0));
 
-    assertThat(clock.getTimeMs(0)).as("time after a leader change").isEqualTo(trueTimeMs);
+    assertThat(clock.getEstimate().getTime(0)).isEqualTo(ClusterTime.PENDING);
+    cluster.nodes.getFirst().clockSkewMs = 0;
+    cluster.runFor(250);
+    cluster.nodes.forEach(node -> clock.recordPoll(node.createPoll(), 250));
+    clock.handleTick(250);
+    assertThat(clock.getEstimate().getTime(0)).isEqualTo(new ClusterTime(trueTimeMs, 2));
   }
 
   @Test
@@ -314,7 +320,6 @@ class ClusterTimeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "t36-2", message = "time of the only running host")
   void ignoresSlightlyFastClockOfOnlyRunningHost() {
     var cluster = new ModelCluster(2);
     long trueTimeMs = cluster.scheduler.getWallClockMillis();
@@ -332,6 +337,36 @@ class ClusterTimeTest {
     assertThat(clock.getEstimate().getTime(0).timeMs())
         .as("time of the only running host")
         .isLessThanOrEqualTo(trueTimeMs + ClusterTime.MAX_SKEW_MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-50, 50})
+  void followsSmallStepsOfOnlyRunningHostForAtMostToleratedSkew(long stepMs) {
+    var cluster = new ModelCluster(2);
+    long startMs = cluster.scheduler.getWallClockMillis();
+    NodeDescriptor absentNode = cluster.nodes.getLast().createPoll().node();
+    ModelNode node = cluster.nodes.getFirst();
+    node.clockSteady = true;
+    var clock =
+        new ClockEstimator(
+            () -> cluster.scheduler.getWallClockMillis() + node.clockSkewMs,
+            () -> startMs,
+            () -> Stream.of(absentNode));
+    clock.recordPoll(node.createPoll(), 0);
+    assertThat(clock.getEstimate().getTime(0)).isEqualTo(new ClusterTime(startMs, 1));
+
+    for (long nowMs = 250; nowMs <= 20_000; nowMs += 250) {
+      cluster.runFor(250);
+      node.clockSkewMs += stepMs;
+      clock.recordPoll(node.createPoll(), nowMs);
+      clock.handleTick(nowMs);
+
+      ClusterTime time = clock.getEstimate().getTime(0);
+      if (!time.equals(ClusterTime.PENDING)) {
+        assertThat(time.timeMs() - startMs)
+            .isBetween(-ClusterTime.MAX_SKEW_MS, ClusterTime.MAX_SKEW_MS);
+      }
+    }
   }
 
   @Test

@@ -75,7 +75,10 @@ public final class ClockEstimator {
   private long firstSampleTimeMs;
   private Set<String> skewedProcesses = Set.of();
 
-  /** The last offset that several hosts have established. A correct clock stays close to it. */
+  /**
+   * The last offset that several hosts have established, or that this process had tracked when only
+   * one polled. A correct clock stays close to it.
+   */
   private @Nullable Long referenceOffsetMs;
 
   /** {@code recordedTime} returns the last cluster time in the replicated state. */
@@ -212,33 +215,18 @@ public final class ClockEstimator {
     long medianMs = findMedian(votes);
     long disagreementMs = votes.get(votes.size() / 2) - medianMs;
     int hostCount = Math.min(offsetsByHost.size(), ClusterTime.QUORUM);
-    // The leader may run on the only polling host, so their agreement alone proves no time.
-    if (hostCount == 1
-        && isHostMissing
-        && (timeTracker.findOffsetMs() == null
-            || votes.stream().allMatch(this::contradictsTrackedTime))
-        && findSteadyVote() == null) {
-      estimate = Estimate.PENDING;
-      return;
-    }
-
-    Long selectedMs = null;
-    if (disagreementMs > ClusterTime.MAX_SKEW_MS && hostCount < ClusterTime.QUORUM) {
-      if (hostCount == 2) {
-        selectedMs = findContinuedVote(votes, nowMs);
-        boolean awaitsHost = isHostMissing && nowMs - firstSampleTimeMs < SAMPLE_EXPIRY_MS;
-        if (selectedMs == null && !awaitsHost && disagreementMs <= MAX_DISAGREEMENT_MS) {
-          selectedMs = medianMs;
-        }
-      } else if (isHostMissing) {
-        selectedMs = findSteadyVote();
-      }
-      if (selectedMs == null && (isHostMissing || hostCount == 2)) {
-        estimate = Estimate.PENDING;
-        return;
-      }
-    }
-    if (selectedMs == null && disagreementMs <= MAX_DISAGREEMENT_MS) {
+    if (hostCount == 1 && isHostMissing) {
+      Long voteMs = findVoteOfLoneHost(votes, disagreementMs);
+      estimate = voteMs == null ? Estimate.PENDING : new Estimate(voteMs, hostCount);
+    } else if (hostCount == 2 && disagreementMs > ClusterTime.MAX_SKEW_MS) {
+      // Either clock may be the wrong one, so no rule but continuity can select the time.
+      Long voteMs = findContinuedVote(votes, nowMs);
+      estimate = voteMs == null ? Estimate.PENDING : new Estimate(voteMs, hostCount);
+      referenceOffsetMs = voteMs == null ? referenceOffsetMs : voteMs;
+    } else if (disagreementMs
+        > (votes.size() > 2 ? MAX_DISAGREEMENT_MS : ClusterTime.MAX_SKEW_MS)) {
+      estimate = Estimate.UNKNOWN;
+    } else {
       estimate = new Estimate(medianMs, hostCount);
       // The reference must not follow a drifting clock up to the limit of the disagreement.
       if (hostCount > 1
@@ -247,14 +235,27 @@ public final class ClockEstimator {
               || disagreementMs <= ClusterTime.MAX_SKEW_MS / 4)) {
         referenceOffsetMs = medianMs + disagreementMs / 2;
       }
-      return;
     }
-    if (selectedMs == null) {
-      estimate = Estimate.UNKNOWN;
-    } else {
-      estimate = new Estimate(selectedMs, hostCount);
-      referenceOffsetMs = selectedMs;
+  }
+
+  /**
+   * Returns the time while only one of several hosts polls, or null. The leader may run on that
+   * host, so their agreement proves nothing. The tracked time and the nodes' steadiness follow the
+   * result, so the reference stays fixed, or small steps of the clock would add up.
+   */
+  private @Nullable Long findVoteOfLoneHost(List<Long> votes, long disagreementMs) {
+    if (referenceOffsetMs == null) {
+      referenceOffsetMs = timeTracker.findOffsetMs();
     }
+    Long steadyVote = findSteadyVote();
+    if (referenceOffsetMs == null) {
+      referenceOffsetMs = steadyVote;
+      return steadyVote;
+    }
+    if (steadyVote != null) {
+      return findNearVote(List.of(steadyVote), referenceOffsetMs);
+    }
+    return disagreementMs > ClusterTime.MAX_SKEW_MS ? null : findNearVote(votes, referenceOffsetMs);
   }
 
   /** Returns the one of the sorted {@code votes} that continues the cluster time, or null. */

@@ -74,7 +74,7 @@ public final class SimulatedProcess implements Scheduler {
   @Override
   public long getWallClockMillis() {
     return WALL_CLOCK_ORIGIN_MS
-        + wallClockErrorMs
+        + (loop.areWallClocksSynchronized() ? 0 : wallClockErrorMs)
         + wallClockStepMs
         + loop.getNowNanos() / 1_000_000;
   }
