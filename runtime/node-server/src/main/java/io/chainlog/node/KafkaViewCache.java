@@ -43,7 +43,8 @@ final class KafkaViewCache implements ClusterView.LocalReplicas {
         runtime.clusterId().get(),
         runtime.identity().nodeId(),
         core.isReady(),
-        new ClusterView.Table(table.getTopics(), table::findChain, table::findNode, this));
+        new ClusterView.Table(
+            table.getTopics(), table::findChain, table::findNode, this, table.hasHadLog()));
   }
 
   @Override

@@ -134,7 +134,8 @@ final class KafkaGroupIT {
                 .build());
     Cli cli = Cli.createCli(cluster);
     cli.runCommand("topic create checkpoints --logs 1 --chain-length 2").assertSuccess();
-    cli.runCommand("topic create audit --logs 48 --chain-length 1").assertSuccess();
+    cli.runCommand("topic create audit --logs 48 --chain-length 1 --min-chain-length 1")
+        .assertSuccess();
     cluster.waitUntilWhole(Clusters.TIMEOUT);
     // To the first node, this equals a partition from all servers.
     cluster.getControllers().getFirst().killProcess();

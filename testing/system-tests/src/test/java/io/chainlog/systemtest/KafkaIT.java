@@ -473,7 +473,7 @@ final class KafkaIT {
     startCluster(createOptions(directory, 3, 1));
     var unavailable = new TopicPartition("single", 0);
     try (Admin admin = Admin.create(settings)) {
-      admin.createTopics(List.of(new NewTopic(unavailable.topic(), 1, (short) 1))).all().get();
+      createSingleCopyTopic(unavailable.topic(), 1);
       try (var producer = createProducer(Map.of())) {
         producer.send(new ProducerRecord<>(unavailable.topic(), "scan")).get();
       }
@@ -502,7 +502,7 @@ final class KafkaIT {
     startCluster(createOptions(directory, 3, 1));
     try (Admin admin = Admin.create(settings);
         var producer = createProducer(Map.of())) {
-      admin.createTopics(List.of(new NewTopic("single", 2, (short) 1))).all().get();
+      createSingleCopyTopic("single", 2);
       for (int index = 0; index < 2; index++) {
         producer.send(new ProducerRecord<>("single", index, null, "first")).get();
         producer.send(new ProducerRecord<>("single", index, null, "second")).get();
@@ -796,9 +796,7 @@ final class KafkaIT {
 
   private void produceAroundBackupWithSeparateCoordinator() throws Exception {
     startCluster(createOptions(directory, 2, 1).setChainLength(1));
-    try (Admin admin = Admin.create(settings)) {
-      admin.createTopics(List.of(new NewTopic("checkpoints", 1, (short) 1))).all().get();
-    }
+    createSingleCopyTopic("checkpoints", 1);
     LocalProcess node = findHead(PARTITION.topic(), 0);
     assertThat(findHead("checkpoints", 0)).isNotEqualTo(node);
     produceAroundBackup(node);
@@ -850,6 +848,14 @@ final class KafkaIT {
   private void startCluster(LocalClusterOptions.Builder options) {
     cluster = LocalCluster.startCluster(options.setControllerCount(1).setServesKafka(true).build());
     settings.put("bootstrap.servers", cluster.getKafkaBootstrap());
+  }
+
+  private void createSingleCopyTopic(String name, int logCount) {
+    Cli.createCli(cluster)
+        .runCommand(
+            "topic create %s --logs %d --chain-length 1 --min-chain-length 1 --key-hash murmur2"
+                .formatted(name, logCount))
+        .assertSuccess();
   }
 
   private static void waitForKey(KafkaConsumer<String, String> consumer, String key) {

@@ -37,7 +37,8 @@ final class RecreatedTopicIT {
               "logs/0/entries")) {
         assertThat(sendRequest(http, topicUrl + "logs/0/latest")).startsWith("200");
         cli.runCommand("topic delete default --yes").assertSuccess();
-        cli.runCommand("topic create default --logs 2 --chain-length 1").assertSuccess();
+        cli.runCommand("topic create default --logs 2 --chain-length 1 --min-chain-length 1")
+            .assertSuccess();
         cluster.waitUntilWhole(TIMEOUT);
 
         assertThat(sendRequest(http, topicUrl + path)).as(path).startsWith("200");

@@ -46,11 +46,37 @@ public final class TopicAdmin {
                         0)));
   }
 
+  /** Returns the chain length for a replication factor, of which -1 selects the default. */
+  CompletableFuture<Integer> findChainLength(int replicationFactor) {
+    return switch (replicationFactor) {
+      case -1 -> findDefaultChainLength();
+      case 1 -> findShortestChainLength();
+      default -> CompletableFuture.completedFuture(replicationFactor);
+    };
+  }
+
+  /**
+   * Many tools ask for one replica by default, which is no consent to appends on a single disk. The
+   * operator of a one-node cluster has given that consent with its first topic.
+   */
+  private CompletableFuture<Integer> findShortestChainLength() {
+    return countNodes()
+        .thenCombine(
+            cluster.getView(),
+            (nodeCount, view) -> {
+              if (nodeCount == 1 && !view.hasHadLog()) {
+                throw Errors.INVALID_REPLICATION_FACTOR.exception(
+                    "the cluster has one node and no topic, so it may still be starting; start more nodes, or create its first topic with: chainlog topic create TOPIC --logs 1 --chain-length 1 --min-chain-length 1");
+              }
+              return computeMinChainLength(nodeCount);
+            });
+  }
+
   /**
    * Nodes that are down count, so that an outage does not create a topic with fewer copies. A
    * cluster with few nodes and no topic may still be starting, so it has no default.
    */
-  CompletableFuture<Integer> findDefaultChainLength() {
+  private CompletableFuture<Integer> findDefaultChainLength() {
     return countNodes()
         .thenCombine(
             cluster.getView(),

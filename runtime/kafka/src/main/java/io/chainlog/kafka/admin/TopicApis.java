@@ -114,11 +114,8 @@ public final class TopicApis {
     if (topic.replicationFactor() == 0 || topic.replicationFactor() < -1) {
       throw Errors.INVALID_REPLICATION_FACTOR.exception();
     }
-    CompletableFuture<Integer> chainLength =
-        topic.replicationFactor() == -1
-            ? admin.findDefaultChainLength()
-            : CompletableFuture.completedFuture((int) topic.replicationFactor());
-    return chainLength
+    return admin
+        .findChainLength(topic.replicationFactor())
         .thenApply(length -> TopicConfigs.createRequest(topic, length, validatesOnly))
         .thenCompose(admin::createTopic);
   }

@@ -51,9 +51,7 @@ final class TopicConfigs {
               topic.name(),
               topic.numPartitions() == -1 ? 1 : topic.numPartitions(),
               chainLength,
-              Integer.parseInt(
-                  removeConfig(
-                      configs, MIN_INSYNC_REPLICAS, TopicAdmin.computeMinChainLength(chainLength))),
+              parseMinChainLength(removeConfig(configs, MIN_INSYNC_REPLICAS, 1), chainLength),
               parseLimit(removeConfig(configs, RETENTION_BYTES, UNLIMITED)),
               parseLimit(removeConfig(configs, RETENTION_MS, UNLIMITED)),
               KeyHashType.parseType(
@@ -77,6 +75,12 @@ final class TopicConfigs {
   private static String removeConfig(
       Map<String, String> configs, String name, Object defaultValue) {
     return Objects.requireNonNullElse(configs.remove(name), defaultValue.toString());
+  }
+
+  /** Kafka's default of 1 is a lower bound, and no request for appends on a single disk. */
+  private static int parseMinChainLength(String text, int chainLength) {
+    int minimum = Integer.parseInt(text);
+    return minimum == 1 ? TopicAdmin.computeMinChainLength(chainLength) : minimum;
   }
 
   /** Kafka's 0 keeps nothing, and chainlog's 0 keeps everything. */

@@ -35,6 +35,7 @@ public final class ClusterView {
   private final long clusterId;
   private final String localNodeId;
   private final boolean isCurrent;
+  private final boolean hasHadLog;
   private final Map<String, TopicDescriptor> topics = new TreeMap<>();
   private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
   private final Map<String, String> clientAddresses = new HashMap<>();
@@ -56,7 +57,8 @@ public final class ClusterView {
       List<TopicDescriptor> topics,
       IntFunction<@Nullable ChainConfiguration> chainFinder,
       Function<String, @Nullable NodeDescriptor> nodeFinder,
-      LocalReplicas localReplicas) {}
+      LocalReplicas localReplicas,
+      boolean hasHadLog) {}
 
   /** {@code isCurrent} says whether the local node has contact with the controllers. */
   public ClusterView(long clusterId, String localNodeId, boolean isCurrent, Table table) {
@@ -64,6 +66,7 @@ public final class ClusterView {
     this.localNodeId = localNodeId;
     this.isCurrent = isCurrent;
     localReplicas = table.localReplicas();
+    hasHadLog = table.hasHadLog();
     // Tools contact every listed broker, so a failed node must disappear with its memberships.
     var nodeIds = new TreeSet<>(Set.of(localNodeId));
     for (TopicDescriptor topic : table.topics()) {
@@ -102,6 +105,11 @@ public final class ClusterView {
 
   public boolean isCurrent() {
     return isCurrent;
+  }
+
+  /** Returns whether the cluster has a topic or has deleted one. */
+  public boolean hasHadLog() {
+    return hasHadLog;
   }
 
   public List<Broker> getBrokers() {

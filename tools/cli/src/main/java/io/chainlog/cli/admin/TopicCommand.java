@@ -24,6 +24,8 @@ import picocli.CommandLine.Parameters;
 /** {@code chainlog topic}. */
 @Command(description = "Create, list and delete topics, and set their retention.")
 public final class TopicCommand {
+  private static final int DEFAULT_MIN_CHAIN_LENGTH = 2;
+
   record Topic(
       String name,
       int logs,
@@ -88,7 +90,8 @@ public final class TopicCommand {
     @Option(
         names = "--min-chain-length",
         paramLabel = "COUNT",
-        description = "Fewest members on which an append commits. Default: 2.")
+        description =
+            "Fewest members on which an append commits. Default: 2. With 1, a log waits for an operator after a crash of its only member.")
     @Nullable Integer minChainLength;
 
     @Option(
@@ -111,7 +114,9 @@ public final class TopicCommand {
             topic,
             shape.logCount,
             shape.chainLength,
-            requireNonNullElse(shape.minChainLength, Math.min(2, shape.chainLength)),
+            shape.minChainLength != null
+                ? shape.minChainLength
+                : limitMinChainLength(DEFAULT_MIN_CHAIN_LENGTH, shape.chainLength),
             retention.getBytes(0),
             retention.getAgeMs(0),
             KeyHashType.parseType(shape.keyHash)),
@@ -185,7 +190,7 @@ public final class TopicCommand {
       @Option(
               names = "--min-chain-length",
               paramLabel = "COUNT",
-              description = "Default: unchanged, or COUNT if that is lower.")
+              description = "Default: unchanged, or COUNT if that is lower and not 1.")
           @Nullable Integer minChainLength,
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,
@@ -194,7 +199,7 @@ public final class TopicCommand {
     int minimum =
         minChainLength != null
             ? minChainLength
-            : Math.min(chainLength, fetchTopic(connection, name).minChainLength());
+            : limitMinChainLength(fetchTopic(connection, name).minChainLength(), chainLength);
     connection.sendChange(
         new AdminRequest.SetChainLength(name, chainLength, minimum, change.isPreview()), output);
   }
@@ -206,6 +211,15 @@ public final class TopicCommand {
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
     connection.sendChange(new AdminRequest.DeleteTopic(name, change.isPreview()), output);
+  }
+
+  /** Lowers a minimum that the operator has not given to {@code chainLength}, but never to 1. */
+  private static int limitMinChainLength(int minChainLength, int chainLength) {
+    if (chainLength == 1 && minChainLength > 1) {
+      throw new CommandException(
+          "a chain length of 1 acknowledges appends on a single disk, and a log waits for an operator after each crash of its node; to accept that, add --min-chain-length 1");
+    }
+    return Math.min(minChainLength, chainLength);
   }
 
   private static Topic fetchTopic(ConnectionOptions connection, String name) {
