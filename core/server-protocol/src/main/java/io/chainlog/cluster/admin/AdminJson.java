@@ -1,6 +1,5 @@
 package io.chainlog.cluster.admin;
 
-import com.fasterxml.jackson.annotation.Nulls;
 import io.chainlog.cluster.wire.VersionedJson;
 import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.MalformedDataException;
@@ -20,7 +19,6 @@ public final class AdminJson {
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-          .changeDefaultNullHandling(nulls -> nulls.withValueNulls(Nulls.FAIL))
           .annotationIntrospector(new NullableIntrospector())
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .addModule(VersionedJson.createReadingModule())

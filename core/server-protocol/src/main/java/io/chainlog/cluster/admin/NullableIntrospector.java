@@ -8,14 +8,16 @@ import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 
-/** Accepts null for a {@link Nullable} record component. Jackson reads no type annotations. */
+/** Refuses null for a reference that is not {@link Nullable}. Jackson reads no type annotations. */
 final class NullableIntrospector extends JacksonAnnotationIntrospector {
   private static final long serialVersionUID = 1;
 
   @Override
   public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated member) {
-    return member instanceof AnnotatedParameter parameter && isNullable(parameter)
-        ? JsonSetter.Value.forValueNulls(Nulls.SET)
+    return member instanceof AnnotatedParameter parameter
+            && !parameter.getRawType().isPrimitive()
+            && !isNullable(parameter)
+        ? JsonSetter.Value.forValueNulls(Nulls.FAIL)
         : super.findSetterInfo(config, member);
   }
 

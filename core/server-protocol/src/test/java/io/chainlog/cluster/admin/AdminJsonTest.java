@@ -23,4 +23,10 @@ class AdminJsonTest {
     assertThatThrownBy(() -> AdminJson.decodeResponse(json.replace("\"t\"", "null")))
         .isInstanceOf(MalformedDataException.class);
   }
+
+  @Test
+  void decodesAnAbsentCondition() {
+    assertThat(AdminJson.decodeCondition("{\"type\":\"ListTopics\"}"))
+        .isEqualTo(AdminCondition.NONE);
+  }
 }
