@@ -1,6 +1,5 @@
 package io.chainlog.node.client;
 
-import io.chainlog.replication.DeclaredEpochs;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.RecordBatch;
@@ -8,6 +7,7 @@ import io.chainlog.protocol.Response;
 import io.chainlog.protocol.ResponseCodec;
 import io.chainlog.replication.AppendLoad;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.DeclaredEpochs;
 import io.chainlog.replication.DroppedAppends;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

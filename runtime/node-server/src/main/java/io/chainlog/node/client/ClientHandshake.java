@@ -1,6 +1,5 @@
 package io.chainlog.node.client;
 
-import java.security.SecureRandom;
 import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.FrameFormat;
@@ -15,6 +14,7 @@ import io.chainlog.transport.security.SecurityContext;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;
@@ -119,7 +119,8 @@ final class ClientHandshake extends ByteToMessageDecoder {
             security.authenticateClient(hello.credential()),
             keyGeneration,
             runtime.topicGeneration().get(),
-hello.options().selectKnownOptions(),            runtime.config().maxPayloadBytes());
+            hello.options().selectKnownOptions(),
+            runtime.config().maxPayloadBytes());
     finishHandshake();
     successHandler.accept(
         session,
@@ -128,7 +129,9 @@ hello.options().selectKnownOptions(),            runtime.config().maxPayloadByte
             runtime.clusterId().get(),
             runtime.identity().nodeId(),
             session.maxPayloadBytes(),
-            session.topicGeneration(), session.options(), RANDOM.nextLong() | 1));
+            session.topicGeneration(),
+            session.options(),
+            RANDOM.nextLong() | 1));
   }
 
   private void refuseConnection(ChannelHandlerContext context, ErrorCode code, String message) {

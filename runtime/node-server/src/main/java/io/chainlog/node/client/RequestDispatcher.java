@@ -145,7 +145,8 @@ final class RequestDispatcher {
             client.sendResponse(new Response.Refused(request.correlationId(), code, message, null));
     return switch (request) {
       // A declaration only restricts appends, and names a connection by its secret id.
-      case Request.Ping _, Request.GrantCredit _, Request.Unsubscribe _, Request.DeclareStream _ -> true;
+      case Request.Ping _, Request.GrantCredit _, Request.Unsubscribe _, Request.DeclareStream _ ->
+          true;
       case Request.GetTopic topic ->
           authorizeTopic(refuser, topic.name(), permissions::coversTopic);
       case Request.GetRoute route -> authorizeLog(refuser, route.logId(), permissions::coversTopic);
