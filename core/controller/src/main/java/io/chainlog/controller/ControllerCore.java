@@ -150,6 +150,10 @@ public final class ControllerCore {
     return state.getSettings().clusterId();
   }
 
+  public int getClusterVersion() {
+    return state.getClusterVersion();
+  }
+
   /** Returns the state after all commands that were applied so far. */
   public byte[] createSnapshot() {
     return StateCodec.encodeSnapshot(copyState());

@@ -2,6 +2,7 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminCondition;
@@ -47,6 +48,8 @@ final class ModelCluster implements ControllerEnvironment {
   /** Applies to the leaders that {@link #replaceLeader} starts. */
   long leaderClockSkewMs;
 
+  int followerVersion = ClusterVersion.LATEST;
+  int initialClusterVersion;
   int electionCount;
   long logBytes;
   long endOffset;
@@ -57,6 +60,11 @@ final class ModelCluster implements ControllerEnvironment {
 
   /** Starts a leader and registers nodes n0, n1 and so on. */
   ModelCluster(int nodeCount) {
+    this(nodeCount, ClusterVersion.LATEST);
+  }
+
+  ModelCluster(int nodeCount, int initialClusterVersion) {
+    this.initialClusterVersion = initialClusterVersion;
     core.handleLeadershipGain();
     for (int index = 0; index < nodeCount; index++) {
       addNode();
@@ -107,7 +115,15 @@ final class ModelCluster implements ControllerEnvironment {
   @Override
   public List<ControllerStatus> getControllers() {
     return Stream.concat(Stream.of("c0"), followerIds.stream())
-        .map(id -> new ControllerStatus(id, id + ":1", id.equals("c0"), true))
+        .map(
+            id ->
+                new ControllerStatus(
+                    id,
+                    id + ":1",
+                    id.equals("c0"),
+                    true,
+                    "",
+                    id.equals("c0") ? ClusterVersion.LATEST : followerVersion))
         .toList();
   }
 
@@ -124,6 +140,11 @@ final class ModelCluster implements ControllerEnvironment {
   @Override
   public void startElection() {
     electionCount++;
+  }
+
+  @Override
+  public int getInitialClusterVersion() {
+    return initialClusterVersion;
   }
 
   @Override

@@ -47,7 +47,7 @@ final class ControllerReplacement {
    * the new controller has answered, so that the history omits an attempt that changed nothing.
    */
   CompletableFuture<AdminResponse> replaceController(
-      Supplier<CompletableFuture<AdminResponse>> recordRequest) {
+      int clusterVersion, Supplier<CompletableFuture<AdminResponse>> recordRequest) {
     ControllerPeer added;
     try {
       added = new ControllerPeer(request.newId(), request.pollAddress(), request.raftAddress());
@@ -136,11 +136,23 @@ final class ControllerReplacement {
         .thenCompose(
             hasAnswered ->
                 hasAnswered
-                    ? change.get()
+                    ? checkVersion(clusterVersion, change)
                     : createFailure(
                         Code.FAILED_PRECONDITION,
                         "controller '%s' does not answer at %s; start it with the new controller list first"
                             .formatted(added.id(), added.raftAddress())));
+  }
+
+  /** A controller that cannot read the log would become a voter and then exit. */
+  private CompletableFuture<AdminResponse> checkVersion(
+      int clusterVersion, Supplier<CompletableFuture<AdminResponse>> change) {
+    int latestVersion = replica.getLatestVersion(request.newId());
+    return latestVersion >= clusterVersion
+        ? change.get()
+        : createFailure(
+            Code.FAILED_PRECONDITION,
+            "controller '%s' supports cluster versions up to %d, but the cluster is at version %d; upgrade it"
+                .formatted(request.newId(), latestVersion, clusterVersion));
   }
 
   private CompletableFuture<AdminResponse> changeMembers(

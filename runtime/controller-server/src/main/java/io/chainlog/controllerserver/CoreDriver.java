@@ -81,6 +81,7 @@ final class CoreDriver implements ReplicatedState {
       AdminCall call,
       AdminRequest.ReplaceController request,
       Consumer<AdminResponse> responseHandler) {
+    int clusterVersion = core.getClusterVersion();
     var _ =
         callCore(new AdminCall(new AdminRequest.GetRevision()))
             .thenCompose(
@@ -88,7 +89,7 @@ final class CoreDriver implements ReplicatedState {
                     response instanceof AdminResponse.Revision revision
                         ? new ControllerReplacement(
                                 getReplica(), request, call.condition(), revision.timeMs())
-                            .replaceController(() -> callCore(call))
+                            .replaceController(clusterVersion, () -> callCore(call))
                         : CompletableFuture.completedFuture(response))
             .thenAccept(responseHandler);
   }
@@ -184,7 +185,8 @@ final class CoreDriver implements ReplicatedState {
                     peer.pollAddress(),
                     peer.id().equals(leaderId),
                     !silentIds.contains(peer.id()),
-                    getReplica().getSite(peer.id())))
+                    getReplica().getSite(peer.id()),
+                    getReplica().getLatestVersion(peer.id())))
         .toList();
   }
 

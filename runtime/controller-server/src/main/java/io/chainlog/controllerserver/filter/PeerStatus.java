@@ -11,6 +11,7 @@ package io.chainlog.controllerserver.filter;
  *     command of a later term
  * @param current whether its process has followed a leader and has caught up, so that its log is
  *     not that of a snapshot or a backup
+ * @param latestVersion the highest cluster version that it supports, or 0 from release 1.1.0
  */
 public record PeerStatus(
     String id,
@@ -21,4 +22,5 @@ public record PeerStatus(
     boolean refilling,
     boolean restored,
     Membership membership,
-    boolean current) {}
+    boolean current,
+    int latestVersion) {}

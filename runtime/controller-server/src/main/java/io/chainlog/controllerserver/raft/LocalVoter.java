@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.controllerserver.filter.Membership;
 import io.chainlog.controllerserver.filter.PeerStatus;
@@ -8,9 +9,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -42,6 +45,8 @@ final class LocalVoter {
   private final StartupFilter filter;
 
   private final Set<String> forkedPeerIds = new ConcurrentSkipListSet<>();
+
+  private final Map<String, Integer> peerVersions = new ConcurrentHashMap<>();
 
   LocalVoter(RaftServer.Division division, ControllerDirectory directory) throws IOException {
     this.division = division;
@@ -90,6 +95,17 @@ final class LocalVoter {
       return waitReason.map(
           reason -> forkedPeerIds.isEmpty() ? reason : reason + "; " + describeFork());
     }
+  }
+
+  void recordPeerVersion(PeerStatus peer) {
+    peerVersions.put(peer.id(), ClusterVersion.decodeField(peer.latestVersion()));
+  }
+
+  /** Returns the highest cluster version that a controller supports as of its last status, or 0. */
+  int getLatestVersion(String id) {
+    return id.equals(division.getId().toString())
+        ? ClusterVersion.LATEST
+        : peerVersions.getOrDefault(id, 0);
   }
 
   /** Throws if {@code peer} is of this group, and has committed other entries. */
@@ -169,7 +185,8 @@ final class LocalVoter {
         testFilter(rules -> rules.isRefilling(lastEntry)),
         isRestorePending(identity.restoredTerm(), lastEntry),
         getMembership(),
-        hasFollowedLeader && testFilter(rules -> rules.isCaughtUp(lastEntry)));
+        hasFollowedLeader && testFilter(rules -> rules.isCaughtUp(lastEntry)),
+        ClusterVersion.LATEST);
   }
 
   /**

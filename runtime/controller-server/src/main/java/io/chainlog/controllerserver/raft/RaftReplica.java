@@ -279,6 +279,11 @@ public final class RaftReplica implements Closeable {
     return filter.getSite(controllerId);
   }
 
+  /** See {@link LocalVoter#getLatestVersion}. */
+  public int getLatestVersion(String id) {
+    return voter.getLatestVersion(id);
+  }
+
   public Status getStatus() {
     return new Status(
         division.getInfo().getCurrentTerm(),

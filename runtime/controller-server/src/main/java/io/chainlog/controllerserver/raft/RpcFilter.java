@@ -221,6 +221,7 @@ final class RpcFilter {
       // Any other query changes nothing, and its reply shows which process has this address.
       if (query.get().catchingUp() && isReceiver(voter, header)) {
         checkEndpoints(voter, header);
+        voter.recordPeerVersion(query.get().sender());
         handleCatchUp(voter, query.get());
       }
       return createRefusal(request).toBuilder()
@@ -470,6 +471,7 @@ final class RpcFilter {
         rpc.sendRequest(request.toBuilder().setServerRequest(header).build());
     Optional<PeerStatus> status = RpcExtensions.decodeStatus(reply, PeerStatus.class);
     if (status.isPresent()) {
+      getVoter().recordPeerVersion(status.get());
       // A peer whose status is refused stays unverified, so its requests are refused too.
       getVoter().checkPeerHistory(status.get(), RpcExtensions.getHistory(reply));
     }

@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.filter;
 
+import io.chainlog.cluster.ClusterVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -243,7 +244,8 @@ final class RaftModel {
           filter.isRefilling(getLastEntry()) && omission != Omission.DISTRUST_OF_EMPTY_PEERS,
           false,
           membership,
-          false);
+          false,
+          ClusterVersion.LATEST);
     }
 
     void startElection() {

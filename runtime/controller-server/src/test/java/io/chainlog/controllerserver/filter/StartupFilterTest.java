@@ -3,6 +3,7 @@ package io.chainlog.controllerserver.filter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.controllerserver.filter.RaftModel.DiskFault;
 import io.chainlog.controllerserver.filter.RaftModel.Omission;
 import io.chainlog.controllerserver.filter.RaftModel.Voter;
@@ -69,8 +70,12 @@ class StartupFilterTest {
     var latest = new EntryId(1, 9);
     var filter = new StartupFilter(7, old, false);
     PeerStatus self = createStatus("a", 7, old, THREE_VOTERS);
-    var leader = new PeerStatus("b", 7, 1, latest, true, false, false, THREE_VOTERS, true);
-    var lagging = new PeerStatus("c", 7, 1, old, false, false, false, THREE_VOTERS, true);
+    var leader =
+        new PeerStatus(
+            "b", 7, 1, latest, true, false, false, THREE_VOTERS, true, ClusterVersion.LATEST);
+    var lagging =
+        new PeerStatus(
+            "c", 7, 1, old, false, false, false, THREE_VOTERS, true, ClusterVersion.LATEST);
     assertThat(filter.completeRound(self, List.of(leader, lagging))).isEmpty();
     assertThat(filter.hasCurrentBound()).isTrue();
 
@@ -160,6 +165,7 @@ class StartupFilterTest {
 
   private static PeerStatus createStatus(
       String id, long groupId, EntryId lastEntry, Membership membership) {
-    return new PeerStatus(id, groupId, 1, lastEntry, false, false, false, membership, false);
+    return new PeerStatus(
+        id, groupId, 1, lastEntry, false, false, false, membership, false, ClusterVersion.LATEST);
   }
 }

@@ -3,6 +3,7 @@ package io.chainlog.controllerserver.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.controllerserver.FreePorts;
 import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
@@ -99,7 +100,8 @@ class RpcFilterTest {
                         true,
                         false,
                         voter.getMembership(),
-                        false))
+                        false,
+                        ClusterVersion.LATEST))
             .toList();
     assertThat(voter.completeRound(replies)).isEmpty();
     filter.attachVoter(voter);
