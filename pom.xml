@@ -18,6 +18,8 @@
     <module>core/storage</module>
     <module>core/replication</module>
     <module>core/controller</module>
+    <module>core/archive</module>
+    <module>runtime/archiver</module>
     <module>runtime/transport</module>
     <module>runtime/controller-server</module>
     <module>runtime/http</module>

@@ -8,6 +8,7 @@ import io.chainlog.controller.planning.LogPlanner;
 import io.chainlog.controller.planning.Placement;
 import io.chainlog.controller.planning.StandbyPlanner;
 import io.chainlog.controller.planning.Timeouts;
+import io.chainlog.controller.retention.ArchiveRules;
 import io.chainlog.controller.retention.RetentionRules;
 import io.chainlog.controller.session.ClusterObserver;
 import io.chainlog.controller.session.NodeRegistry;
@@ -248,6 +249,7 @@ final class Reconciler {
     if (commitOffset > view.recordedCommitOffset()) {
       commitOffsets.put(logId, new Command.CommitOffset(logId, view.getEpoch(), commitOffset));
     }
+    observer.getArchiveLags().recordView(view, nowMs);
     LogPlanner.Plan plan = LogPlanner.planLog(view, placement);
     if (plan.settled()) {
       unsettledLogs.remove(logId);
@@ -304,6 +306,8 @@ final class Reconciler {
   }
 
   private long findRetentionOffset(ChainView view) {
-    return RetentionRules.findTrimOffset(view, state.getTopicOfLog(view.log()).version());
+    return Math.min(
+        RetentionRules.findTrimOffset(view, state.getTopicOfLog(view.log()).version()),
+        ArchiveRules.findTrimLimit(state, view.log()));
   }
 }

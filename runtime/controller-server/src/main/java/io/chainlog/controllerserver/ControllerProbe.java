@@ -3,6 +3,8 @@ package io.chainlog.controllerserver;
 import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ArchiveStatus;
+import io.chainlog.cluster.admin.ArchivedLogStatus;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
@@ -109,6 +111,25 @@ final class ControllerProbe implements ProcessProbe {
     for (LogStatus log : status.logs()) {
       addLogMetrics(metrics, log, "topic", log.topic(), "log", Integer.toString(log.log()));
     }
+    for (ArchiveStatus archive : status.archives()) {
+      for (ArchivedLogStatus log : archive.logs()) {
+        addArchiveMetrics(
+            metrics, log, "topic", archive.topic().name(), "log", Integer.toString(log.log()));
+      }
+    }
+  }
+
+  private static void addArchiveMetrics(
+      MetricSet metrics, ArchivedLogStatus log, String... labels) {
+    metrics.addGauge(
+        "log_archived_offset", "End of the verified archive.", log.archivedOffset(), labels);
+    metrics.addGauge(
+        "log_archive_lag_seconds",
+        "How long the oldest unarchived entry has waited.",
+        log.lagMs() / 1000.0,
+        labels);
+    metrics.addFlag(
+        "log_archive_failing", "Whether the last upload failed.", !log.failure().isEmpty(), labels);
   }
 
   private static void addLogMetrics(MetricSet metrics, LogStatus log, String... labels) {

@@ -316,7 +316,8 @@ class StatusPageTest {
                 logs,
                 changes,
                 new ClusterStatus.Counters(0, 0, 0, 0, 0),
-                List.of(warnings))));
+                List.of(warnings),
+                List.of())));
   }
 
   private void setResponse(AdminResponse response) {

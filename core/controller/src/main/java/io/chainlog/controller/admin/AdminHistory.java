@@ -81,8 +81,9 @@ public final class AdminHistory {
                 .toResponse());
       }
     }
-    // Nodes send these, and they would displace the changes by operators.
-    if (call.request() instanceof AdminRequest.TrimCheckpoints) {
+    // Nodes and archivers send these, and they would displace the changes by operators.
+    if (call.request() instanceof AdminRequest.TrimCheckpoints
+        || call.request() instanceof AdminRequest.ArchiverRequest) {
       return outcome;
     }
     List<String> effects =

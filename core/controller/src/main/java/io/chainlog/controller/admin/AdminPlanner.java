@@ -6,6 +6,7 @@ import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.controller.planning.Balancer;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.Placement;
+import io.chainlog.controller.retention.ArchiveRules;
 import io.chainlog.controller.session.ClusterObserver;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterSettings;
@@ -51,7 +52,8 @@ public final class AdminPlanner {
         if (state.findTopic(create.topic()) == null) {
           new TablePropagation(state, observer, nowMs).checkNameReleased(create.topic());
         }
-        yield TopicOperations.createTopic(create, state, placement, random);
+        yield new ArchiveOperations(state, random, clusterTimeMs)
+            .addCheckpointArchive(TopicOperations.createTopic(create, state, placement, random));
       }
       case AdminRequest.SetRetention set ->
           TopicOperations.setRetention(set, getTopic(set.topic()));
@@ -64,12 +66,25 @@ public final class AdminPlanner {
           throw AdminException.rejectArgument(
               "a trim of topic '%s' would delete current checkpoints; the nodes compact it"
                   .formatted(trim.topic()));
-      case AdminRequest.TrimCheckpoints(int log, long offset) ->
-          LogOperations.trimLog(
-              new AdminRequest.TrimLog(TopicNames.CHECKPOINTS, log, offset, false),
-              viewLog(TopicNames.CHECKPOINTS, log));
-      case AdminRequest.TrimLog trim ->
-          LogOperations.trimLog(trim, viewLog(trim.topic(), trim.log()));
+      case AdminRequest.TrimCheckpoints(int log, long offset) -> {
+        ChainView view = viewLog(TopicNames.CHECKPOINTS, log);
+        // No current value lies below a lower offset either.
+        long limit = ArchiveRules.findTrimLimit(state, view.log());
+        yield LogOperations.trimLog(
+            new AdminRequest.TrimLog(TopicNames.CHECKPOINTS, log, Math.min(offset, limit), false),
+            view,
+            limit);
+      }
+      case AdminRequest.TrimLog trim -> {
+        ChainView view = viewLog(trim.topic(), trim.log());
+        yield LogOperations.trimLog(trim, view, ArchiveRules.findTrimLimit(state, view.log()));
+      }
+      case AdminRequest.SetArchive set ->
+          new ArchiveOperations(state, random, clusterTimeMs)
+              .setArchive(set, getTopic(set.topic()), viewLogs(set.topic()));
+      case AdminRequest.CheckArchiveHistory check -> planArchiverRequest(check);
+      case AdminRequest.ReportArchivedOffset report -> planArchiverRequest(report);
+      case AdminRequest.ReportArchiveFailure report -> planArchiverRequest(report);
       case AdminRequest.AcceptDataLoss accept ->
           DataLossAcceptance.acceptDataLoss(
               accept, viewLog(accept.topic(), accept.log()), placement);
@@ -111,6 +126,10 @@ public final class AdminPlanner {
           throw AdminException.rejectArgument(
               request.getClass().getSimpleName() + " does not change the chain table");
     };
+  }
+
+  private AdminOutcome planArchiverRequest(AdminRequest.ArchiverRequest request) {
+    return ArchiveReports.planReport(request, state, viewLog(request.topic(), request.log()));
   }
 
   private AdminOutcome setCopyLimit(long bytesPerSecond) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class LogOperations {
   private LogOperations() {}
 
-  static AdminOutcome trimLog(AdminRequest.TrimLog request, ChainView view) {
+  static AdminOutcome trimLog(AdminRequest.TrimLog request, ChainView view, long archivedOffset) {
     AdminException.checkRange("offset", request.offset(), 0, Long.MAX_VALUE);
     String name = view.log().formatName();
     // The commit offset is up to one poll old, so a caller that has just appended may retry.
@@ -28,6 +28,11 @@ final class LogOperations {
               .formatted(request.offset(), view.getCommitOffset(), name));
     }
     long trimOffset = view.getChain().trimOffset();
+    if (request.offset() > Math.max(trimOffset, archivedOffset)) {
+      throw AdminException.rejectState(
+          "log %s is verified in its archive only below offset %d, not %d; see chainlog archive status"
+              .formatted(name, archivedOffset, request.offset()));
+    }
     return AdminOutcome.createResult(
         request.preview(),
         new Change.PutLog(view.log().editLog().raiseTrimOffset(request.offset()).buildLog(), null),

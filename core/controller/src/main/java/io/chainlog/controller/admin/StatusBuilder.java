@@ -6,6 +6,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.ArchiveStatus;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.admin.LogStatus;
@@ -39,6 +40,7 @@ public final class StatusBuilder {
   private final ClusterStatus.Counters counters;
   private final List<NodeView> nodes;
   private final List<ChainView> views;
+  private final List<ArchiveStatus> archives;
   private final Map<String, Long> clockSkewsMs;
   private final List<String> warnings = new ArrayList<>();
 
@@ -69,6 +71,8 @@ public final class StatusBuilder {
             : null;
     nodes = guard.isHalted() ? guard.getObservations().viewNodes(nowMs) : observer.viewNodes(nowMs);
     views = observer.viewChains(nowMs);
+    archives = ArchiveStatusBuilder.buildArchives(state, observer, clock.getTimeMs(nowMs), nowMs);
+    warnings.addAll(ArchiveStatusBuilder.listWarnings(archives));
     clockSkewsMs = clock.measureSkewsMs(nowMs);
     warnings.addAll(clock.findWarnings(nowMs).values());
     warnings.addAll(new TablePropagation(state, observer, nowMs).listWarnings());
@@ -116,7 +120,8 @@ public final class StatusBuilder {
         logs,
         reconfigurations,
         counters,
-        warnings);
+        warnings,
+        archives);
   }
 
   private NodeStatus buildNode(NodeView node, int replicaCount, int headCount) {

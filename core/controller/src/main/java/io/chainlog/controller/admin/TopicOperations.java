@@ -52,7 +52,7 @@ public final class TopicOperations {
     if (existing != null && existing.ageLimitSuspended()) {
       topic = topic.suspendAgeLimit();
     }
-    if (topic.equals(existing)) {
+    if (existing != null && topic.withArchive(existing.archive()).equals(existing)) {
       return AdminOutcome.createResult(false, List.of(), List.of(formatTopic(topic)));
     }
     if (existing != null) {
@@ -87,8 +87,14 @@ public final class TopicOperations {
         request.preview(), new Change.PutTopic(next), formatTopic(next));
   }
 
-  /** Returns whether the request raises a retention limit, or may repeat one that did. */
+  /**
+   * Returns whether the request sets an archive or raises a retention limit, or may repeat one that
+   * did.
+   */
   public static boolean mayExtendRetention(AdminRequest request, ClusterState state) {
+    if (request instanceof AdminRequest.SetArchive set) {
+      return !set.preview() && !set.url().isEmpty();
+    }
     if (!(request instanceof AdminRequest.SetRetention set) || set.preview()) {
       return false;
     }
@@ -156,6 +162,7 @@ public final class TopicOperations {
   }
 
   static AdminOutcome deleteTopic(TopicDescriptor topic, List<ChainView> views, boolean preview) {
+    ArchiveOperations.checkDeletable(topic);
     long entryCount =
         views.stream()
             .mapToLong(view -> Math.max(0, view.getCommitOffset() - view.getChain().trimOffset()))

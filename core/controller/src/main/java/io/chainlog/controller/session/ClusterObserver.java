@@ -24,6 +24,7 @@ public final class ClusterObserver {
   private static final int MIN_CORRELATED_TIMEOUT_COUNT = 3;
 
   private final ClusterState state;
+  private final ArchiveLagTracker archiveLags = new ArchiveLagTracker();
   private final NodeRegistry registry;
   private final PublishedState published;
 
@@ -188,6 +189,11 @@ public final class ClusterObserver {
   public void handleLogDeletion(int logId) {
     loads.addLog(getTimers(logId).getLog(), -1);
     logTimers.remove(logId);
+    archiveLags.removeLog(logId);
+  }
+
+  public ArchiveLagTracker getArchiveLags() {
+    return archiveLags;
   }
 
   private LogTimers getTimers(int logId) {

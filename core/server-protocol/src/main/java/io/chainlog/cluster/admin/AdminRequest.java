@@ -135,6 +135,51 @@ public sealed interface AdminRequest {
   /** Ends a node's compaction of a checkpoint log: no current value lies below {@code offset}. */
   record TrimCheckpoints(int log, long offset) implements AdminRequest {}
 
+  /**
+   * Sets the archive of a topic, or removes it if {@code url} is empty.
+   *
+   * @param reverify whether to discard the archived offsets although the URL is unchanged
+   */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record SetArchive(String topic, String url, boolean reverify, boolean preview)
+      implements AdminRequest {}
+
+  /** From an archiver. It fails unless the log is still archived in {@code historyId}. */
+  sealed interface ArchiverRequest {
+    String topic();
+
+    int log();
+
+    long historyId();
+  }
+
+  /** Changes nothing. */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record CheckArchiveHistory(String topic, int log, long historyId)
+      implements AdminRequest, ArchiverRequest {}
+
+  /**
+   * Allows trims up to {@code offset}, below which every object has been read back.
+   *
+   * @param digest that of the last object
+   * @param timestampMs that of the last entry, or 0
+   */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record ReportArchivedOffset(
+      String topic, int log, long historyId, long offset, String digest, long timestampMs)
+      implements AdminRequest, ArchiverRequest {}
+
+  /**
+   * Shows {@code message} in the status, unless the log is archived beyond {@code archivedOffset}.
+   *
+   * @param damaged whether an object is missing, damaged or foreign, which stops all trims of the
+   *     log until the next success
+   */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record ReportArchiveFailure(
+      String topic, int log, long historyId, long archivedOffset, String message, boolean damaged)
+      implements AdminRequest, ArchiverRequest {}
+
   /** Caps each replica's copy rate. 0 removes the cap. */
   record SetCopyLimit(long bytesPerSecond) implements AdminRequest {}
 

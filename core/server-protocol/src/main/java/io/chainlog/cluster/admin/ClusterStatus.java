@@ -1,5 +1,7 @@
 package io.chainlog.cluster.admin;
 
+import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
 
 /**
@@ -10,6 +12,7 @@ import java.util.List;
  * @param changes the most recent reconfigurations, oldest first
  * @param warnings a sentence for each condition, other than the state of a log or node, that needs
  *     an operator
+ * @param archives one for each topic that has an archive
  */
 public record ClusterStatus(
     long clusterId,
@@ -22,7 +25,8 @@ public record ClusterStatus(
     List<LogStatus> logs,
     List<Reconfiguration> changes,
     Counters counters,
-    List<String> warnings) {
+    List<String> warnings,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) List<ArchiveStatus> archives) {
 
   /**
    * Totals.

@@ -140,6 +140,8 @@ public final class AdminRelay {
           permissions.allowsAction(Action.ADMIN, delete.topic());
       case AdminRequest.SetRetention set -> permissions.allowsAction(Action.ADMIN, set.topic());
       case AdminRequest.TrimLog trim -> permissions.allowsAction(Action.ADMIN, trim.topic());
+      case AdminRequest.ArchiverRequest report ->
+          permissions.allowsAction(Action.ARCHIVE, report.topic());
       default -> false;
     };
   }

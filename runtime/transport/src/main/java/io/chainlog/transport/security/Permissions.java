@@ -23,7 +23,9 @@ public record Permissions(
   public enum Action {
     APPEND,
     READ,
-    ADMIN
+    ADMIN,
+    /** Reports what is archived, and so allows its trim. */
+    ARCHIVE
   }
 
   public Permissions(Set<Action> actions, List<String> topicPatterns, String clientIdPattern) {

@@ -27,6 +27,7 @@ class StatusTextTest {
             logs,
             List.of(),
             new ClusterStatus.Counters(0, 0, 0, 0, 0),
+            List.of(),
             List.of());
 
     assertThat(StatusText.formatStatus(status))
@@ -91,6 +92,7 @@ class StatusTextTest {
             List.of(log),
             List.of(),
             new ClusterStatus.Counters(0, 0, 0, 0, 0),
+            List.of(),
             List.of());
 
     assertThat(StatusText.formatStatus(status))

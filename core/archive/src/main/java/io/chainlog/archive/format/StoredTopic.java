@@ -1,0 +1,83 @@
+package io.chainlog.archive.format;
+
+import io.chainlog.archive.store.ArchiveIntegrityException;
+import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminJson;
+import io.chainlog.protocol.KeyHashType;
+import io.chainlog.protocol.TopicNames;
+import java.util.HexFormat;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * One version of a topic's settings.
+ *
+ * @param settings the whole {@link TopicDescriptor}, as the release that wrote it defines it
+ */
+public record StoredTopic(
+    String name, long topicId, int logCount, KeyHashType keyHash, JsonNode settings) {
+  private static final String TOPICS_DIRECTORY = "topics/";
+
+  public static List<String> listNames(ObjectStore store) {
+    return store.listDirectories(TOPICS_DIRECTORY);
+  }
+
+  /** Returns the ids of all archived topics that have had {@code name}. */
+  public static List<Long> listTopicIds(ObjectStore store, String name) {
+    return TopicNames.PATTERN.matcher(name).matches()
+        ? JsonDocuments.listIds(store, TOPICS_DIRECTORY + name + "/")
+        : List.of();
+  }
+
+  /** Returns the newest version. */
+  public static StoredTopic readTopic(ObjectStore store, String name, long topicId) {
+    String directory = formatSettingsDirectory(name, topicId);
+    List<String> keys = store.listKeys(directory, "", 1);
+    StoredTopic topic =
+        keys.isEmpty()
+            ? null
+            : JsonDocuments.findDocument(store, keys.getFirst(), StoredTopic.class);
+    if (topic == null) {
+      throw ArchiveIntegrityException.createMissing(
+          store.formatUrl(directory + "*"), "it has the settings of topic " + name);
+    }
+    return topic;
+  }
+
+  /** Adds a version unless the newest one is intact and equal, and verifies the result. */
+  public static void storeTopic(ObjectStore store, TopicDescriptor topic, long timeMs) {
+    // Parsed from text like a stored tree, so that equal numbers have equal node types.
+    JsonNode settings = JsonDocuments.MAPPER.readTree(AdminJson.encodeJson(topic));
+    var stored =
+        new StoredTopic(
+            topic.name(), topic.topicId(), topic.logIds().size(), topic.keyHash(), settings);
+    if (!stored.isNewestVersion(store)) {
+      String key =
+          formatSettingsDirectory(topic.name(), topic.topicId())
+              + HexFormat.of().toHexDigits(Long.MAX_VALUE - timeMs);
+      JsonDocuments.createDocument(store, key, stored);
+      readTopic(store, topic.name(), topic.topicId());
+    }
+  }
+
+  public LogLocation locateLog(int logIndex) {
+    return new LogLocation(name, topicId, logIndex);
+  }
+
+  static String formatDirectory(String name, long topicId) {
+    return TOPICS_DIRECTORY + name + "/" + topicId + "/";
+  }
+
+  private static String formatSettingsDirectory(String name, long topicId) {
+    return formatDirectory(name, topicId) + "settings/";
+  }
+
+  private boolean isNewestVersion(ObjectStore store) {
+    try {
+      return equals(readTopic(store, name, topicId));
+    } catch (ArchiveIntegrityException _) {
+      return false;
+    }
+  }
+}

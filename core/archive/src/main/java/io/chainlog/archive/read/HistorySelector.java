@@ -1,0 +1,96 @@
+package io.chainlog.archive.read;
+
+import io.chainlog.archive.format.ArchiveObject;
+import io.chainlog.archive.format.LogLocation;
+import io.chainlog.archive.format.ObjectFooter;
+import io.chainlog.archive.format.ObjectName;
+import io.chainlog.archive.store.ArchiveIntegrityException;
+import io.chainlog.archive.store.ObjectStore;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Chooses the history that a reader without a cluster gets. A copy of a cluster looks like its
+ * restarted original, so the archive cannot tell which of two conflicting histories is the real
+ * one.
+ */
+public final class HistorySelector {
+  private HistorySelector() {}
+
+  /**
+   * Returns the history in {@code chosenIds}. If that is empty, returns the newest one, provided
+   * that it has the last entry of every other one.
+   *
+   * @throws IllegalArgumentException if that selects no history
+   */
+  public static ArchivedLog selectHistory(
+      ObjectStore store, LogLocation location, Set<Long> chosenIds) {
+    List<Long> historyIds = location.listHistoryIds(store);
+    List<ArchivedLog> histories =
+        historyIds.stream()
+            .filter(id -> chosenIds.isEmpty() || chosenIds.contains(id))
+            .map(id -> findHistory(store, location, id))
+            .flatMap(Optional::stream)
+            .sorted(Comparator.comparingLong(log -> log.getHistory().timeMs()))
+            .toList();
+    if (histories.isEmpty()) {
+      if (chosenIds.isEmpty()) {
+        throw ArchiveIntegrityException.createMissing(
+            store.formatUrl(location.formatDirectory() + "*/history"),
+            "log %s has no history in the archive".formatted(location));
+      }
+      throw new IllegalArgumentException(
+          "log %s has the histories %s, and none of them is selected"
+              .formatted(location, historyIds));
+    }
+    ArchivedLog newest = histories.getLast();
+    for (ArchivedLog other : histories.subList(0, histories.size() - 1)) {
+      if (!containsLastEntry(newest, other)) {
+        throw new IllegalArgumentException(
+            "log %s has conflicting histories, after a restore or from a copy of the cluster: %s and %s; select one with --history"
+                .formatted(location, formatHistory(other), formatHistory(newest)));
+      }
+    }
+    return newest;
+  }
+
+  /** A killed archiver can leave a directory without any object. */
+  private static Optional<ArchivedLog> findHistory(
+      ObjectStore store, LogLocation location, long id) {
+    return store.listKeys(location.formatDirectory(id), "", 1).isEmpty()
+        ? Optional.empty()
+        : Optional.of(ArchivedLog.openHistory(store, location, id));
+  }
+
+  private static boolean containsLastEntry(ArchivedLog log, ArchivedLog other) {
+    ObjectName name = other.findOwnName(Long.MAX_VALUE);
+    if (name == null || log.forksFrom(name.historyId(), name.firstOffset())) {
+      return true;
+    }
+    ArchiveObject last = log.findLastObject();
+    if (last == null || name.firstOffset() < log.getStartOffset()) {
+      return false;
+    }
+    ObjectFooter footer;
+    try {
+      footer = ArchiveObject.openObject(other.getStore(), name).getFooter();
+    } catch (ArchiveIntegrityException _) {
+      // A new history is the repair of such an object.
+      return last.getEnd().offset() > name.firstOffset();
+    }
+    long offset = footer.getEndOffset() - 1;
+    return offset < last.getEnd().offset()
+        && log.getObject(offset).readFingerprint(offset) == footer.lastFingerprint();
+  }
+
+  private static String formatHistory(ArchivedLog log) {
+    return "%d (from offset %d, created %s)"
+        .formatted(
+            log.getHistory().historyId(),
+            log.getHistory().forkOffset(),
+            Instant.ofEpochMilli(log.getHistory().timeMs()));
+  }
+}

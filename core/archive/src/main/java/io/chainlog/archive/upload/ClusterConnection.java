@@ -1,0 +1,26 @@
+package io.chainlog.archive.upload;
+
+import io.chainlog.client.LogName;
+import io.chainlog.client.ReadResult;
+import io.chainlog.client.Subscription;
+import io.chainlog.client.SubscriptionListener;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import java.util.concurrent.CompletableFuture;
+
+/** What an archiver needs of a cluster. A process and the simulator each implement it. */
+public interface ClusterConnection {
+  CompletableFuture<ReadResult> readEntries(LogName log, long fromOffset, int maxEntries);
+
+  Subscription subscribeToLog(LogName log, long fromOffset, SubscriptionListener listener);
+
+  CompletableFuture<AdminResponse> sendAdminRequest(AdminRequest request);
+
+  /**
+   * Blocks until {@code future} completes, and returns its value or throws its failure.
+   *
+   * @param operation describes {@code future} in the message of a timeout
+   * @throws ChainlogException with {@code UNAVAILABLE} after a timeout
+   */
+  <T> T awaitResult(CompletableFuture<T> future, String operation);
+}

@@ -1,0 +1,207 @@
+package io.chainlog.archive.upload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.chainlog.archive.format.ArchiveObject;
+import io.chainlog.archive.format.ChainEnd;
+import io.chainlog.archive.format.Digests;
+import io.chainlog.archive.format.LogLocation;
+import io.chainlog.archive.format.ObjectBuilder;
+import io.chainlog.archive.format.StoredHistory;
+import io.chainlog.archive.format.StoredTopic;
+import io.chainlog.archive.read.ArchivedLog;
+import io.chainlog.archive.store.ArchiveIntegrityException;
+import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.archive.store.ObjectStoreException;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogName;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ArchivedLogStatus;
+import io.chainlog.protocol.ErrorCode;
+import java.util.List;
+
+/**
+ * Archives one log up to the commit offset of a status. It keeps nothing between two jobs, so any
+ * number of archivers can run, stop or pause at any point.
+ *
+ * <ul>
+ *   <li>An object is created only if its key is free, so each history has one chain of objects.
+ *   <li>An offset is reported only once every object below it has been read back, whoever wrote it.
+ *   <li>The controllers confirm the history between the read of entries and their upload, so a
+ *       history's objects hold no entries of a later one.
+ * </ul>
+ */
+public final class LogUploader {
+  /** The memory that one upload needs, apart from the subscription's buffers. */
+  public static final int DEFAULT_OBJECT_BYTES = 32 << 20;
+
+  /** A log with a large backlog then lets the others have a turn. */
+  private static final int MAX_OBJECTS_PER_JOB = 32;
+
+  private final ClusterConnection cluster;
+  private final ObjectStore store;
+  private final UploadJob job;
+  private final ArchivedLogStatus status;
+  private final int objectBytes;
+
+  /** The highest archived offset that the controllers are known to have. */
+  private long reportedOffset;
+
+  public LogUploader(ClusterConnection cluster, ObjectStore store, UploadJob job, int objectBytes) {
+    this.cluster = cluster;
+    this.store = store;
+    this.job = job;
+    this.status = job.log();
+    this.objectBytes = objectBytes;
+    this.reportedOffset = status.archivedOffset();
+  }
+
+  /** Reports a failure of the store or of an object to the controllers before it throws it. */
+  public void uploadLog() {
+    try {
+      runJob();
+    } catch (ArchiveIntegrityException | ObjectStoreException e) {
+      try {
+        sendReport(
+            new AdminRequest.ReportArchiveFailure(
+                job.topic().name(),
+                status.log(),
+                status.historyId(),
+                reportedOffset,
+                String.valueOf(e.getMessage()),
+                e instanceof ArchiveIntegrityException));
+      } catch (ChainlogException reportFailure) {
+        e.addSuppressed(reportFailure);
+      }
+      throw e;
+    }
+  }
+
+  static ArchiveObject verifyObject(ObjectStore store, ArchiveObject object) {
+    store.syncObject(object.getName().formatKey());
+    object.verifySections();
+    return object;
+  }
+
+  private void runJob() {
+    // A trim of any log then implies that a reader finds the topic.
+    if (!status.confirmed() || status.log() == 0) {
+      confirmHistory();
+      StoredTopic.storeTopic(store, job.topic(), job.timeMs());
+    }
+    ArchivedLog archive = openHistory();
+    ChainEnd end = adoptObjects(archive);
+    try (var stream = new BatchStream(cluster, new LogName(job.topic().name(), status.log()))) {
+      for (int count = 0;
+          count < MAX_OBJECTS_PER_JOB && end.offset() < status.commitOffset();
+          count++) {
+        if (!uploadObject(stream, end)) {
+          // Another archiver is working on this log, or else the next job adopts the object.
+          return;
+        }
+        end = verifyObject(store, archive.getSuccessor(end)).getEnd();
+        reportEnd(end);
+      }
+    }
+  }
+
+  private ArchivedLog openHistory() {
+    LogLocation location = job.getLocation();
+    if (status.confirmed()) {
+      return ArchivedLog.openHistory(store, location, status.historyId());
+    }
+    StoredHistory history = StoredHistory.findHistory(store, location, status.historyId());
+    if (history == null) {
+      checkConditionalWrites();
+      history = new HistoryPlanner(cluster, store, job).planHistory();
+      confirmHistory();
+      history = history.storeHistory(store, location);
+    }
+    store.syncObject(StoredHistory.formatKey(location, status.historyId()));
+    return new ArchivedLog(store, location, history);
+  }
+
+  /** In a store that ignores the condition, a paused archiver would replace a verified object. */
+  private void checkConditionalWrites() {
+    String key = "conditional-write-test";
+    List<byte[]> content = List.of(key.getBytes(UTF_8));
+    store.createObject(key, content);
+    if (store.createObject(key, content)) {
+      throw new ObjectStoreException(
+          "the store has overwritten %s; it must support If-None-Match"
+              .formatted(store.formatUrl(key)),
+          null);
+    }
+  }
+
+  /** Verifies and reports the objects after the archived offset, and returns their end. */
+  private ChainEnd adoptObjects(ArchivedLog archive) {
+    StoredHistory history = archive.getHistory();
+    ArchiveObject last = archive.findLastObject();
+    ChainEnd lastEnd =
+        last == null ? new ChainEnd(history.startOffset(), Digests.NONE, 0) : last.getEnd();
+    // Whoever stored the history has verified the objects below its fork.
+    ChainEnd end =
+        status.confirmed()
+            ? new ChainEnd(status.archivedOffset(), status.digest(), 0)
+            : new ChainEnd(history.forkOffset(), history.parentDigest(), 0);
+    if (lastEnd.offset() < end.offset()) {
+      throw archive.createMissingFailure(lastEnd.offset());
+    }
+    if (last != null && !LogComparator.isPrefixOfLog(cluster, archive, last)) {
+      throw ArchiveIntegrityException.createForeign(
+          last.getUrl(), "its entries differ from those of log " + job.getLocation());
+    }
+    while (end.offset() < lastEnd.offset()) {
+      end = verifyObject(store, archive.getSuccessor(end)).getEnd();
+    }
+    if (!end.digest().equals(lastEnd.digest())) {
+      throw ArchiveIntegrityException.createForeign(
+          requireNonNull(last).getUrl(), "it does not have the verified digest=" + end.digest());
+    }
+    if (!status.confirmed()
+        || lastEnd.offset() > status.archivedOffset()
+        || (!status.failure().isEmpty() && lastEnd.offset() >= status.commitOffset())) {
+      reportEnd(lastEnd);
+    }
+    return lastEnd;
+  }
+
+  /** Returns false if another object follows {@code previous} already. */
+  private boolean uploadObject(BatchStream stream, ChainEnd previous) {
+    var builder = new ObjectBuilder(job.getLocation(), status.historyId(), previous);
+    do {
+      stream.transferNext(builder);
+    } while (builder.getEndOffset() < status.commitOffset()
+        && (builder.getEndOffset() == previous.offset() || !builder.isFull(objectBytes)));
+    List<byte[]> parts = builder.finishObject(status.trimOffset());
+    confirmHistory();
+    return store.createObject(builder.getName().formatKey(), parts);
+  }
+
+  private void confirmHistory() {
+    sendReport(
+        new AdminRequest.CheckArchiveHistory(job.topic().name(), status.log(), status.historyId()));
+  }
+
+  private void reportEnd(ChainEnd end) {
+    sendReport(
+        new AdminRequest.ReportArchivedOffset(
+            job.topic().name(),
+            status.log(),
+            status.historyId(),
+            end.offset(),
+            end.digest(),
+            end.timestampMs()));
+    reportedOffset = end.offset();
+  }
+
+  private void sendReport(AdminRequest request) {
+    if (cluster.awaitResult(cluster.sendAdminRequest(request), "the controllers")
+        instanceof AdminResponse.Failure failure) {
+      throw new ChainlogException(ErrorCode.UNAVAILABLE, failure.message());
+    }
+  }
+}

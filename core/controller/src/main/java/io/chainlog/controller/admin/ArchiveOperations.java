@@ -1,0 +1,142 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.ArchiveSettings;
+import io.chainlog.cluster.ArchiveUrls;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.state.ArchiveProgress;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.protocol.TopicNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Changes where a topic is archived. The topic {@code checkpoints} shares the archive of another
+ * topic for as long as any has one, because a restore needs the readers' positions.
+ */
+final class ArchiveOperations {
+  private final ClusterState state;
+  private final LongSupplier random;
+  private final long clusterTimeMs;
+
+  ArchiveOperations(ClusterState state, LongSupplier random, long clusterTimeMs) {
+    this.state = state;
+    this.random = random;
+    this.clusterTimeMs = clusterTimeMs;
+  }
+
+  AdminOutcome setArchive(
+      AdminRequest.SetArchive request, TopicDescriptor topic, List<ChainView> views) {
+    if (topic.name().equals(TopicNames.CHECKPOINTS)) {
+      throw AdminException.rejectArgument(
+          "topic '%s' follows the archive of the other topics".formatted(topic.name()));
+    }
+    String url = parseUrl(request.url());
+    var changes = new ArrayList<Change>();
+    var effects = new ArrayList<>(listEffects(topic, url, request.reverify(), views));
+    if (!url.equals(topic.archive().url()) || request.reverify()) {
+      changes.add(new Change.PutTopic(withUrl(topic, url)));
+    }
+    List<String> urls =
+        state.getTopics().stream()
+            .filter(other -> !other.name().equals(TopicNames.CHECKPOINTS))
+            .map(other -> other.equals(topic) ? url : other.archive().url())
+            .filter(otherUrl -> !otherUrl.isEmpty())
+            .toList();
+    TopicDescriptor checkpoints = state.findTopic(TopicNames.CHECKPOINTS);
+    if (checkpoints != null) {
+      String previousUrl = checkpoints.archive().url();
+      String nextUrl =
+          urls.contains(previousUrl) ? previousUrl : urls.stream().findFirst().orElse("");
+      if (!nextUrl.equals(previousUrl) || (request.reverify() && nextUrl.equals(url))) {
+        changes.add(new Change.PutTopic(withUrl(checkpoints, nextUrl)));
+        effects.add(
+            nextUrl.isEmpty()
+                ? "Checkpoints are no longer archived."
+                : "The checkpoints of all topics are archived to %s.".formatted(nextUrl));
+      }
+    }
+    return AdminOutcome.createResult(request.preview(), changes, effects);
+  }
+
+  /** Gives the topic {@code checkpoints} its archive, if {@code creation} creates it. */
+  AdminOutcome addCheckpointArchive(AdminOutcome creation) {
+    String url =
+        state.getTopics().stream()
+            .map(topic -> topic.archive().url())
+            .filter(other -> !other.isEmpty())
+            .findFirst()
+            .orElse("");
+    return new AdminOutcome(
+        creation.changes().stream()
+            .map(
+                change ->
+                    change instanceof Change.PutTopic(var topic)
+                            && topic.name().equals(TopicNames.CHECKPOINTS)
+                        ? new Change.PutTopic(withUrl(topic, url))
+                        : change)
+            .toList(),
+        creation.response());
+  }
+
+  /**
+   * The controllers learn of commits late, so they cannot tell that a log is archived to its end.
+   */
+  static void checkDeletable(TopicDescriptor topic) {
+    if (topic.archive().isEnabled()) {
+      throw AdminException.rejectState(
+          "topic '%s' may have entries that are not archived yet; first run chainlog topic set-archive %s none"
+              .formatted(
+                  topic.name(),
+                  topic.name().equals(TopicNames.CHECKPOINTS) ? "TOPIC" : topic.name()));
+    }
+  }
+
+  private TopicDescriptor withUrl(TopicDescriptor topic, String url) {
+    List<Long> startOffsets =
+        topic.logIds().stream()
+            .map(logId -> state.hasLog(logId) ? state.getLog(logId).chain().trimOffset() : 0)
+            .map(offset -> Math.max(offset, topic.getFirstOffset()))
+            .toList();
+    return topic.withArchive(
+        url.isEmpty()
+            ? ArchiveSettings.NONE
+            : new ArchiveSettings(url, random.getAsLong() >>> 11, clusterTimeMs, startOffsets));
+  }
+
+  private static List<String> listEffects(
+      TopicDescriptor topic, String url, boolean reverifies, List<ChainView> views) {
+    var effects = new ArrayList<String>();
+    effects.add(
+        url.isEmpty()
+            ? "Topic %s has no archive, so retention and trims delete its entries for good."
+                .formatted(topic.name())
+            : "Topic %s is archived to %s while chainlog archive run is running. No entry is trimmed before it is verified there."
+                .formatted(topic.name(), url));
+    if (topic.archive().isEnabled() && !url.equals(topic.archive().url())) {
+      long offsetCount = 0;
+      for (ChainView view : views) {
+        long archivedOffset = ArchiveProgress.findProgress(topic, view.log()).archivedOffset();
+        offsetCount += Math.max(0, view.getCommitOffset() - archivedOffset);
+      }
+      effects.add(
+          "The archive at %s keeps its objects, and lacks the last %d offsets."
+              .formatted(topic.archive().url(), offsetCount));
+    } else if (reverifies && !url.isEmpty()) {
+      effects.add(
+          "The entries that the logs still hold are verified again, and uploaded again where necessary.");
+    }
+    return effects;
+  }
+
+  private static String parseUrl(String url) {
+    try {
+      return url.isEmpty() ? "" : ArchiveUrls.normalizeUrl(url);
+    } catch (IllegalArgumentException e) {
+      throw AdminException.rejectArgument(String.valueOf(e.getMessage()));
+    }
+  }
+}

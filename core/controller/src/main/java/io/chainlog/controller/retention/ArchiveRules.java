@@ -1,0 +1,31 @@
+package io.chainlog.controller.retention;
+
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.controller.state.ArchiveProgress;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.LogRecord;
+
+/** What the archive allows the controllers to trim. */
+public final class ArchiveRules {
+  private ArchiveRules() {}
+
+  /** Returns the offset above which no entry of {@code log} may be trimmed. */
+  public static long findTrimLimit(ClusterState state, LogRecord log) {
+    TopicDescriptor topic = state.getTopicOfLog(log).value();
+    if (!topic.archive().isEnabled()) {
+      return Long.MAX_VALUE;
+    }
+    ArchiveProgress progress = ArchiveProgress.findProgress(topic, log);
+    // After a change of history, the objects may hold other entries than the log does.
+    boolean isVerified = progress.historyId() == computeHistoryId(state, log);
+    return isVerified && !progress.damaged() ? progress.archivedOffset() : log.chain().trimOffset();
+  }
+
+  /** Returns the id, positive and below 2^53, under which new objects of {@code log} are stored. */
+  public static long computeHistoryId(ClusterState state, LogRecord log) {
+    long archiveId = state.getTopicOfLog(log).value().archive().archiveId();
+    long historyId = state.getHistoryId(log.chain().logId());
+    // The multiplication moves a difference in any bit into the upper ones.
+    return (((historyId ^ archiveId) * 0x9e3779b97f4a7c15L) >>> 11) | 1;
+  }
+}

@@ -1,0 +1,174 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ArchivedLogStatus;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The controllers' part of archiving: trims, reports and status. */
+class ArchiveControlTest {
+  private static final String TOPIC = ModelCluster.TOPIC;
+  private static final String URL = "s3://bucket/prefix";
+  private static final String DIGEST = "1".repeat(64);
+
+  private final ModelCluster cluster = ModelCluster.startCluster(4, 1, 0);
+
+  @BeforeEach
+  void setArchive() {
+    applyRequest(new AdminRequest.TrimLog(TOPIC, 0, 100, false));
+    applyRequest(new AdminRequest.SetArchive(TOPIC, URL + "/", false, false));
+  }
+
+  @Test
+  void trimsByCommandOnlyWhatIsArchived() {
+    cluster.assertRefusal(requestTrim(101), "verified in its archive only below offset 100");
+    reportOffset(getArchivedLog().historyId(), 400);
+
+    cluster.assertRefusal(requestTrim(401), "only below offset 400");
+    assertThat(requestTrim(400)).isInstanceOf(AdminResponse.Result.class);
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.DeleteTopic(TOPIC, false)), "set-archive events none");
+  }
+
+  @Test
+  void trimsByRetentionOnlyWhatIsArchived() {
+    applyRequest(new AdminRequest.SetRetention(TOPIC, 4096, 0, false));
+    cluster.getMember(0).replicas.get(0).retentionOffset = 700;
+    cluster.runFor(3000);
+    assertThat(getTrimOffset()).isEqualTo(100);
+
+    reportOffset(getArchivedLog().historyId(), 400);
+    cluster.runFor(3000);
+    assertThat(getTrimOffset()).isEqualTo(400);
+
+    var removal = applyRequest(new AdminRequest.SetArchive(TOPIC, "", false, false));
+    assertThat(removal.effects()).anyMatch(effect -> effect.contains("lacks the last 600 offsets"));
+    cluster.waitUntil(3000, () -> getTrimOffset() == 700);
+  }
+
+  @Test
+  void countsNoReportOfAnEarlierHistory() {
+    long historyId = getArchivedLog().historyId();
+    reportOffset(historyId, 400);
+    cluster.restartControllers(cluster.core.createSnapshot());
+    cluster.runFor(5000);
+
+    assertThat(getArchivedLog().confirmed()).isFalse();
+    cluster.assertRefusal(requestTrim(200), "only below offset 100");
+    cluster.assertRefusal(
+        cluster.sendAdmin(
+            new AdminRequest.ReportArchivedOffset(TOPIC, 0, historyId, 900, DIGEST, 0)),
+        "not archived in history_id");
+    reportOffset(getArchivedLog().historyId(), 300);
+    cluster.assertRefusal(requestTrim(400), "only below offset 300");
+  }
+
+  @Test
+  void keepsProgressForTheSameUrlUnlessItIsReverified() {
+    reportOffset(getArchivedLog().historyId(), 400);
+    reportOffset(getArchivedLog().historyId(), 200);
+    applyRequest(new AdminRequest.SetArchive(TOPIC, URL, false, false));
+    applyRequest(new AdminRequest.CreateTopic(TOPIC, 1, 3, 2, 0, 0));
+    assertThat(getArchivedLog().archivedOffset()).isEqualTo(400);
+
+    applyRequest(new AdminRequest.SetArchive(TOPIC, URL, true, false));
+    assertThat(getArchivedLog().archivedOffset()).isEqualTo(100);
+    assertThat(getArchivedLog().confirmed()).isFalse();
+  }
+
+  @Test
+  void stopsTrimsAfterDamageButNotDuringAnOutage() {
+    long historyId = getArchivedLog().historyId();
+    reportOffset(historyId, 400);
+    applyRequest(new AdminRequest.ReportArchiveFailure(TOPIC, 0, historyId, 300, "stale", true));
+    applyRequest(
+        new AdminRequest.ReportArchiveFailure(TOPIC, 0, historyId, 400, "no\nroute", false));
+    assertThat(cluster.getStatus().warnings()).anyMatch(warning -> warning.contains("no route"));
+    assertThat(requestTrim(200)).isInstanceOf(AdminResponse.Result.class);
+
+    applyRequest(new AdminRequest.ReportArchiveFailure(TOPIC, 0, historyId, 400, "missing", true));
+    cluster.assertRefusal(requestTrim(300), "only below offset 200");
+
+    reportOffset(historyId, 400);
+    assertThat(getArchivedLog().failure()).isEmpty();
+    assertThat(requestTrim(300)).isInstanceOf(AdminResponse.Result.class);
+  }
+
+  @Test
+  void countsLagFromTheFirstUnarchivedEntry() {
+    cluster.runFor(130_000);
+    assertThat(cluster.getStatus().warnings()).anyMatch(warning -> warning.contains(" s behind"));
+
+    reportOffset(getArchivedLog().historyId(), 1000);
+    cluster.runFor(60_000);
+    assertThat(getArchivedLog().lagMs()).isZero();
+
+    cluster.endOffset = 1001;
+    cluster.runFor(10_000);
+    assertThat(getArchivedLog().lagMs()).isBetween(9_000L, 12_000L);
+  }
+
+  @Test
+  void archivesCheckpointsWhileAnyTopicHasAnArchive() {
+    applyRequest(new AdminRequest.CreateTopic("checkpoints", 1, 3, 2, 0, 0));
+    cluster.runFor(2000);
+    assertThat(listArchiveUrls()).containsExactly(URL, URL);
+    applyRequest(new AdminRequest.TrimCheckpoints(0, 500));
+    assertThat(cluster.getStatus().archives().getFirst().logs().getFirst().trimOffset()).isZero();
+
+    applyRequest(new AdminRequest.SetArchive(TOPIC, "file:///other", false, false));
+    assertThat(listArchiveUrls()).containsExactly("file:///other", "file:///other");
+    applyRequest(new AdminRequest.SetArchive(TOPIC, "", false, false));
+    assertThat(listArchiveUrls()).isEmpty();
+  }
+
+  @Test
+  void refusesInvalidUrls() {
+    for (String url :
+        List.of(
+            "bucket",
+            "s3://",
+            "s3://b c/d",
+            "s3://bucket/../x",
+            "file://host/x",
+            "file:///",
+            "file:///a b",
+            "file:///a/%2e%2e/b",
+            "s3://key:secret@bucket")) {
+      cluster.assertRefusal(
+          cluster.sendAdmin(new AdminRequest.SetArchive(TOPIC, url, false, false)), "archive URL");
+    }
+  }
+
+  private List<String> listArchiveUrls() {
+    return cluster.getStatus().archives().stream()
+        .map(archive -> archive.topic().archive().url())
+        .toList();
+  }
+
+  private AdminResponse.Result applyRequest(AdminRequest request) {
+    AdminResponse response = cluster.sendAdmin(request);
+    assertThat(response).isInstanceOf(AdminResponse.Result.class);
+    return (AdminResponse.Result) response;
+  }
+
+  private AdminResponse requestTrim(long offset) {
+    return cluster.sendAdmin(new AdminRequest.TrimLog(TOPIC, 0, offset, false));
+  }
+
+  private void reportOffset(long historyId, long offset) {
+    applyRequest(new AdminRequest.ReportArchivedOffset(TOPIC, 0, historyId, offset, DIGEST, 0));
+  }
+
+  private ArchivedLogStatus getArchivedLog() {
+    return cluster.getStatus().archives().getLast().logs().getFirst();
+  }
+
+  private long getTrimOffset() {
+    return cluster.getMember(0).chains.get(0).trimOffset();
+  }
+}

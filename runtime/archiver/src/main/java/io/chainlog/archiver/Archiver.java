@@ -1,0 +1,171 @@
+package io.chainlog.archiver;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.chainlog.archive.format.LogLocation;
+import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.archive.upload.ClusterConnection;
+import io.chainlog.archive.upload.LogUploader;
+import io.chainlog.archive.upload.UploadJob;
+import io.chainlog.archive.upload.UploadSchedule;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.ClientOptions;
+import io.chainlog.client.ClientRuntime;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ClusterStatus;
+import io.chainlog.protocol.ErrorCode;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Archives every topic of a cluster that has an archive. The calling thread polls the status, and
+ * each worker runs one {@link LogUploader} at a time.
+ */
+public final class Archiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Archiver.class);
+  private static final long MAX_POLL_INTERVAL_MS = 1000;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int MAX_WORKER_COUNT = 16;
+
+  /** An object, the subscription's buffers and a range that is read back. */
+  private static final long HEAP_BYTES_PER_WORKER = LogUploader.DEFAULT_OBJECT_BYTES + (12 << 20);
+
+  private final ClientOptions options;
+  private final UploadSchedule schedule;
+  private final long pollIntervalMs;
+  private final Map<String, ObjectStore> stores = new ConcurrentHashMap<>();
+
+  /** The due jobs of the last status that no worker has taken. Guarded by this. */
+  private final Deque<UploadJob> queuedJobs = new ArrayDeque<>();
+
+  /** Guarded by this. */
+  private final Set<LogLocation> runningLogs = new HashSet<>();
+
+  /** A status that was requested before this time starts no job. Guarded by this. */
+  private final Map<LogLocation, Long> nextStartNanos = new HashMap<>();
+
+  /** The last failure of each log and of the status, so that a lasting one is logged once. */
+  private final Map<String, String> loggedFailures = new ConcurrentHashMap<>();
+
+  /** {@code interval} is the age at which a log's oldest unarchived entry starts an upload. */
+  public Archiver(ClientOptions options, Duration interval) {
+    this.options = options;
+    schedule = new UploadSchedule(interval.toMillis(), new SecureRandom().nextLong());
+    pollIntervalMs = Math.clamp(interval.toMillis() / 4, 1, MAX_POLL_INTERVAL_MS);
+  }
+
+  /**
+   * Runs until the process ends.
+   *
+   * @throws ChainlogException if the cluster refuses the credential
+   */
+  public void runArchiver() throws InterruptedException {
+    ClientRuntime runtime = ClientRuntime.start(options);
+    var cluster = new ClientClusterConnection(runtime.createClient("archiver"));
+    int workerCount =
+        Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WORKER, 1, MAX_WORKER_COUNT);
+    for (int index = 0; index < workerCount; index++) {
+      var connection = new ClientClusterConnection(runtime.createClient("archiver"));
+      Thread.ofPlatform().name("upload-" + index).daemon().start(() -> runWorker(connection));
+    }
+    LOGGER.info("Archiving with workerCount={}", workerCount);
+    while (true) {
+      pollStatus(cluster);
+      Thread.sleep(pollIntervalMs);
+    }
+  }
+
+  private void pollStatus(ClusterConnection cluster) {
+    long requestNanos = System.nanoTime();
+    try {
+      switch (cluster.awaitResult(
+          cluster.sendAdminRequest(new AdminRequest.GetStatus(Long.MAX_VALUE)), "the status")) {
+        case AdminResponse.Status(ClusterStatus status) -> {
+          replaceJobs(schedule.listDueJobs(status.archives()), requestNanos);
+          logRecovery("the status");
+        }
+        case AdminResponse other -> logFailure("the status", other.toString());
+      }
+    } catch (ChainlogException e) {
+      if (e.getErrorCode() == ErrorCode.UNAUTHENTICATED
+          || e.getErrorCode() == ErrorCode.PERMISSION_DENIED) {
+        throw e;
+      }
+      logFailure("the status", e.getMessage());
+    }
+  }
+
+  private synchronized void replaceJobs(List<UploadJob> dueJobs, long requestNanos) {
+    nextStartNanos.values().removeIf(startNanos -> requestNanos - startNanos > 0);
+    queuedJobs.clear();
+    for (UploadJob job : dueJobs) {
+      if (!runningLogs.contains(job.getLocation())
+          && !nextStartNanos.containsKey(job.getLocation())) {
+        queuedJobs.add(job);
+      }
+    }
+    notifyAll();
+  }
+
+  private synchronized UploadJob takeJob() throws InterruptedException {
+    while (queuedJobs.isEmpty()) {
+      wait();
+    }
+    runningLogs.add(queuedJobs.element().getLocation());
+    return queuedJobs.remove();
+  }
+
+  private synchronized void finishJob(UploadJob job, long delayNanos) {
+    runningLogs.remove(job.getLocation());
+    nextStartNanos.put(job.getLocation(), System.nanoTime() + delayNanos);
+  }
+
+  /** A job has no state that outlives it, so the worker can continue after any exception. */
+  private void runWorker(ClusterConnection cluster) {
+    try {
+      while (true) {
+        UploadJob job = takeJob();
+        String subject = "log " + job.getLocation();
+        try {
+          ObjectStore store =
+              stores.computeIfAbsent(job.topic().archive().url(), ObjectStores::openStore);
+          new LogUploader(cluster, store, job, LogUploader.DEFAULT_OBJECT_BYTES).uploadLog();
+          schedule.recordSuccess(job);
+          logRecovery(subject);
+          finishJob(job, 0);
+        } catch (RuntimeException e) {
+          logFailure(subject, requireNonNullElse(e.getMessage(), e.toString()));
+          finishJob(job, RETRY_DELAY_NANOS);
+        }
+      }
+    } catch (InterruptedException | LinkageError e) {
+      // For example, zstd's native library did not load. No other worker would do better.
+      LOGGER.error("An upload thread has failed", e);
+      System.exit(1);
+    }
+  }
+
+  private void logFailure(String subject, String message) {
+    if (!message.equals(loggedFailures.put(subject, message))) {
+      LOGGER.warn("Retrying {}: {}", subject, message);
+    }
+  }
+
+  private void logRecovery(String subject) {
+    if (loggedFailures.remove(subject) != null) {
+      LOGGER.info("The retry of {} has succeeded", subject);
+    }
+  }
+}
