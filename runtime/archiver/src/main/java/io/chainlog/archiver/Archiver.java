@@ -40,7 +40,7 @@ public final class Archiver {
   private static final int MAX_WORKER_COUNT = 16;
 
   /** An object, the subscription's buffers and a range that is read back. */
-  private static final long HEAP_BYTES_PER_WORKER = LogUploader.DEFAULT_OBJECT_BYTES + (12 << 20);
+  private static final long HEAP_BYTES_PER_WORKER = LogUploader.DEFAULT_OBJECT_BYTES + (16 << 20);
 
   private final ClientOptions options;
   private final UploadSchedule schedule;

@@ -1,5 +1,6 @@
 package io.chainlog.cli;
 
+import io.chainlog.cli.admin.ArchiveCommand;
 import io.chainlog.cli.admin.ClusterCommand;
 import io.chainlog.cli.admin.ControllerCommand;
 import io.chainlog.cli.admin.LogCommand;
@@ -105,6 +106,7 @@ public final class Main {
     factories.put("checkpoint", () -> new CheckpointCommand());
     factories.put("cluster", () -> new ClusterCommand());
     factories.put("topic", () -> new TopicCommand());
+    factories.put("archive", () -> new ArchiveCommand());
     factories.put("log", () -> new LogCommand());
     factories.put("node", () -> new NodeCommand());
     factories.put("controller", () -> new ControllerCommand());

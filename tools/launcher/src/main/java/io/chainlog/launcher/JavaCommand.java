@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Scanner;
 import java.util.stream.Collectors;
 
@@ -76,6 +77,14 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
             readOptions("controller"), nodeCount, Runtime.getRuntime().availableProcessors()),
         options.controller(),
         "io.chainlog.server.ControllerMain");
+  }
+
+  static JavaCommand createArchiverCommand(LocalClusterOptions options) {
+    return createCommand(
+        options,
+        readOptions("archiver"),
+        new ProcessOptions(null, Map.of(), List.of("-Xmx256m")),
+        "io.chainlog.cli.LocalArchiverMain");
   }
 
   private static JavaCommand createCommand(

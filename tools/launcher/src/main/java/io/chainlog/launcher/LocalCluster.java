@@ -2,10 +2,15 @@ package io.chainlog.launcher;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ClientOptions;
+import io.chainlog.cluster.ArchiveUrls;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ArchiveStatus;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.platform.DirectoryLock;
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +35,7 @@ public final class LocalCluster implements AutoCloseable {
   private final LocalSecurity security;
   private final List<LocalProcess> controllers;
   private final List<LocalProcess> nodes;
+  private final LocalProcess archiver;
   private @Nullable ChainlogClient client;
 
   private LocalCluster(LocalClusterOptions options, ClusterLayout layout) {
@@ -40,6 +46,9 @@ public final class LocalCluster implements AutoCloseable {
     JavaCommand controllerCommand =
         JavaCommand.createControllerCommand(options, layout.nodeCount());
     JavaCommand nodeCommand = JavaCommand.createNodeCommand(options, layout.nodeCount());
+    archiver =
+        new LocalProcess(
+            "archiver", directory, /* firstPort= */ 0, JavaCommand.createArchiverCommand(options));
     controllers =
         IntStream.range(0, layout.controllerCount())
             .mapToObj(
@@ -109,6 +118,41 @@ public final class LocalCluster implements AutoCloseable {
     return controllers;
   }
 
+  /** Returns the process of {@link #startArchive}, which is not among {@link #getProcesses}. */
+  public LocalProcess getArchiver() {
+    return archiver;
+  }
+
+  /**
+   * Starts an archiver, which also runs after each later start. Archives the topic {@code default}
+   * to the subdirectory {@code archive}, unless it has an archive.
+   *
+   * @return the URL of that topic's archive
+   */
+  public String startArchive() {
+    AdminClient admin = getAdminClient();
+    String url =
+        fetchStatus().archives().stream()
+            .map(ArchiveStatus::topic)
+            .filter(topic -> topic.name().equals(DEFAULT_TOPIC))
+            .map(topic -> topic.archive().url())
+            .findAny()
+            .orElseGet(
+                () ->
+                    ArchiveUrls.normalizeUrl(getDirectory().resolve("archive").toUri().toString()));
+    admin.sendRequest(
+        new AdminRequest.SetArchive(
+            DEFAULT_TOPIC, url, /* reverify= */ false, /* preview= */ false),
+        AdminResponse.Result.class);
+    try {
+      DurableFiles.createPrivateDirectory(archiver.getDirectory());
+    } catch (IOException e) {
+      throw new LauncherException("cannot create directory " + archiver.getDirectory(), e);
+    }
+    archiver.startProcess();
+    return url;
+  }
+
   /** Returns the controllers and then the nodes. */
   public List<LocalProcess> getProcesses() {
     return Stream.concat(controllers.stream(), nodes.stream()).toList();
@@ -157,7 +201,7 @@ public final class LocalCluster implements AutoCloseable {
   public void stopCluster() {
     closeClient();
     // Controllers first, so that they do not move replicas off each node that stops.
-    for (List<LocalProcess> processes : List.of(controllers, nodes)) {
+    for (List<LocalProcess> processes : List.of(List.of(archiver), controllers, nodes)) {
       processes.forEach(LocalProcess::beginStop);
       processes.forEach(LocalProcess::waitForExit);
     }
@@ -165,7 +209,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Kills every process at once with SIGKILL, and keeps the data. */
   public void killCluster() {
-    killProcesses(getProcesses());
+    killProcesses(Stream.concat(getProcesses().stream(), Stream.of(archiver)).toList());
   }
 
   /** Kills every process, and keeps the data. */
@@ -231,6 +275,9 @@ public final class LocalCluster implements AutoCloseable {
       waiter.createDefaultTopic(layout);
       waiter.waitUntilWritable();
       waiter.waitUntilListening(nodes.stream().filter(stopped::contains).toList());
+      if (Files.isDirectory(archiver.getDirectory())) {
+        archiver.startProcess();
+      }
     } catch (RuntimeException e) {
       closeClient();
       killProcesses(stopped);

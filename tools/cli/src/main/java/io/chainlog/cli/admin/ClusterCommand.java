@@ -20,6 +20,7 @@ import io.chainlog.launcher.LocalProcess;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,7 +30,8 @@ import picocli.CommandLine.Parameters;
 /** {@code chainlog cluster}. */
 @Command(description = "Start and stop a local cluster; inspect and balance any cluster.")
 public final class ClusterCommand {
-  record Started(String bootstrap, String dir, String http, String kafkaBootstrap) {}
+  record Started(
+      String bootstrap, String dir, String http, String kafkaBootstrap, String archive) {}
 
   record Stopped(String dir, long stoppedProcesses) {}
 
@@ -79,6 +81,11 @@ public final class ClusterCommand {
 
     @Option(names = "--secure", description = "Use TLS and credentials, from DIR/authority.")
     boolean isSecure;
+
+    @Option(
+        names = "--archive",
+        description = "Run an archiver, and archive the topic 'default' to DIR/archive.")
+    boolean hasArchive;
   }
 
   @Command(
@@ -114,16 +121,20 @@ public final class ClusterCommand {
             String.join(",", cluster.getBootstrap()),
             cluster.getDirectory().toString(),
             scheme + cluster.getNodes().getFirst().getHttpAddress(),
-            String.join(",", cluster.getKafkaBootstrap()));
+            String.join(",", cluster.getKafkaBootstrap()),
+            shape.hasArchive ? cluster.startArchive() : "");
     output.printResult(
         started,
         () ->
-            List.of(
-                "Bootstrap:   " + started.bootstrap(),
-                "Kafka:       " + started.kafkaBootstrap(),
-                "Directory:   " + started.dir(),
-                "HTTP API:    " + started.http(),
-                "Status page: " + started.http() + "/"));
+            Stream.of(
+                    "Bootstrap:   " + started.bootstrap(),
+                    "Kafka:       " + started.kafkaBootstrap(),
+                    "Directory:   " + started.dir(),
+                    "HTTP API:    " + started.http(),
+                    "Status page: " + started.http() + "/",
+                    started.archive().isEmpty() ? "" : "Archive:     " + started.archive())
+                .filter(line -> !line.isEmpty())
+                .toList());
   }
 
   @Command(name = "stop", description = "Stop a local cluster and keep its data.")
@@ -132,7 +143,10 @@ public final class ClusterCommand {
         directory.directory == null ? LocalDirectories.findRunningCluster() : Optional.empty();
     LocalCluster cluster =
         running.orElseGet(() -> LocalCluster.openCluster(directory.getDirectory()));
-    long runningCount = cluster.getProcesses().stream().filter(LocalProcess::isRunning).count();
+    long runningCount =
+        Stream.concat(cluster.getProcesses().stream(), Stream.of(cluster.getArchiver()))
+            .filter(LocalProcess::isRunning)
+            .count();
     cluster.stopCluster();
     output.printResult(
         new Stopped(cluster.getDirectory().toString(), runningCount),

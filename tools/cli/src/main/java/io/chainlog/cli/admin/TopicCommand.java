@@ -2,6 +2,7 @@ package io.chainlog.cli.admin;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.chainlog.cli.support.ArchiveOptions;
 import io.chainlog.cli.support.ChangeOptions;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.cli.support.ConnectionOptions;
@@ -180,6 +181,31 @@ public final class TopicCommand {
             name,
             retention.getBytes(topic.retentionBytes()),
             retention.getAgeMs(topic.retentionMs())),
+        output);
+  }
+
+  @Command(
+      name = "set-archive",
+      description = "Set where 'archive run' stores a topic. Only archived entries are trimmed.")
+  void setArchive(
+      @Parameters(paramLabel = "TOPIC") String name,
+      @Parameters(
+              paramLabel = "URL",
+              description = "s3://BUCKET[/PREFIX], file:///DIRECTORY, or none to end archiving.")
+          String url,
+      @Option(
+              names = "--reverify",
+              description = "Verify the entries that the logs still hold, and replace bad objects.")
+          boolean reverifies,
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    connection.sendChange(
+        new AdminRequest.SetArchive(
+            name,
+            url.equals("none") ? "" : ArchiveOptions.parseUrl(url),
+            reverifies,
+            change.isPreview()),
         output);
   }
 

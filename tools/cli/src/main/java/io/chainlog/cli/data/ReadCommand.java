@@ -1,7 +1,11 @@
 package io.chainlog.cli.data;
 
 import static io.chainlog.launcher.ClientFutures.awaitResult;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.chainlog.archive.read.ScanRange;
+import io.chainlog.archiver.ObjectStores;
+import io.chainlog.cli.support.ArchiveOptions;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cli.support.Converters;
@@ -10,6 +14,7 @@ import io.chainlog.cli.support.KeyedLogOptions;
 import io.chainlog.cli.support.LogScanner;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cli.support.StandardOutput;
+import io.chainlog.cli.support.UsageException;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
@@ -85,6 +90,14 @@ public final class ReadCommand implements Callable<Integer> {
   @Option(names = "--follow", description = "Wait for new entries at the end of the log.")
   boolean follows;
 
+  @Option(
+      names = "--archive",
+      paramLabel = "URL",
+      converter = ArchiveOptions.Url.class,
+      description = "Read an archive, without a cluster. Without --log and --key, read all logs.")
+  @Nullable String archiveUrl;
+
+  @Mixin ArchiveOptions archive = new ArchiveOptions();
   @Mixin ConnectionOptions connection = new ConnectionOptions();
   @Mixin OutputOptions format = new OutputOptions();
 
@@ -93,6 +106,12 @@ public final class ReadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    if (archiveUrl != null) {
+      readArchive(archiveUrl);
+      return 0;
+    } else if (archive.hasSelection()) {
+      throw new UsageException("--topic-id and --history need --archive");
+    }
     logOptions.checkSelection();
     ChainlogClient client = connection.connectClient();
     LogName log = logOptions.resolveLog(client);
@@ -121,6 +140,27 @@ public final class ReadCommand implements Callable<Integer> {
           visitor -> LogScanner.scanEntries(client, log, from, endOffset, timeout, visitor));
     }
     return 0;
+  }
+
+  private void readArchive(String url) {
+    if (follows
+        || start.position != null
+        || start.lastCount != null
+        || start.checkpointName != null) {
+      throw new UsageException(
+          "--archive does not support --follow, --position, --last or --checkpoint");
+    } else if (start.offset != null) {
+      logOptions.checkSelection();
+    }
+    String key = logOptions.getKey();
+    var range =
+        new ScanRange(
+            Objects.requireNonNullElse(start.offset, ScanRange.OLDEST),
+            start.time == null ? 0 : start.time.toEpochMilli(),
+            endTime == null ? Long.MAX_VALUE : endTime.toEpochMilli(),
+            key == null ? null : key.getBytes(UTF_8));
+    new ArchivePrinter(format.isJson(), maxCount)
+        .printTopic(ObjectStores.openStore(url), logOptions, archive, range);
   }
 
   private void printEntries(Function<Predicate<LogEntry>, CompletableFuture<Boolean>> scan)

@@ -30,7 +30,7 @@ public final class CredentialCommand {
         paramLabel = "ACTION",
         split = ",",
         required = true,
-        description = "append, read or admin. None implies another.")
+        description = "append, read, admin or archive. None implies another.")
     Set<Permissions.Action> actions = new HashSet<>();
 
     @Option(

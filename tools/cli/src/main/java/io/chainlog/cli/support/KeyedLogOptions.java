@@ -24,6 +24,14 @@ public final class KeyedLogOptions {
       description = "Only entries with this key. It selects the log unless --log is given.")
   @Nullable String key;
 
+  public String getTopic() {
+    return topic;
+  }
+
+  public @Nullable Integer getIndex() {
+    return index;
+  }
+
   public @Nullable String getKey() {
     return key;
   }

@@ -1,0 +1,122 @@
+package io.chainlog.cli.admin;
+
+import io.chainlog.archiver.Archiver;
+import io.chainlog.archiver.ObjectStores;
+import io.chainlog.cli.support.ArchiveOptions;
+import io.chainlog.cli.support.CommandException;
+import io.chainlog.cli.support.ConnectionOptions;
+import io.chainlog.cli.support.OutputOptions;
+import io.chainlog.cli.support.TextTable;
+import io.chainlog.cli.support.UsageException;
+import io.chainlog.cluster.admin.ArchiveStatus;
+import io.chainlog.cluster.admin.ArchivedLogStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code chainlog archive}. */
+@Command(description = "Upload topics to object storage, and inspect the archive.")
+public final class ArchiveCommand {
+  record LogProgress(
+      String topic,
+      int log,
+      String url,
+      long historyId,
+      long trimOffset,
+      long archivedOffset,
+      long commitOffset,
+      long lagMs,
+      boolean confirmed,
+      String failure) {}
+
+  @Command(
+      name = "run",
+      description = "Archive every topic that has an archive. Any number of archivers may run.")
+  void runArchiver(
+      @Option(
+              names = "--interval",
+              paramLabel = "DURATION",
+              defaultValue = "15s",
+              description = "About how long an entry waits for its upload. Default: 15s.")
+          Duration interval,
+      @Mixin ConnectionOptions connection)
+      throws InterruptedException {
+    if (interval.toMillis() < 100) {
+      throw new UsageException("--interval must be at least 100ms");
+    }
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    new Archiver(connection.createClientOptions().setThreadCount(threadCount).build(), interval)
+        .runArchiver();
+  }
+
+  @Command(
+      name = "status",
+      description = "Show how far each log is archived. Exits 0 only if no upload fails.")
+  void printStatus(@Mixin ConnectionOptions connection, @Mixin OutputOptions output) {
+    var logs = new ArrayList<LogProgress>();
+    var table = new TextTable("LOG", "ARCHIVED", "COMMITTED", "LAG", "STATE", "URL");
+    for (ArchiveStatus archive : connection.fetchStatus().archives()) {
+      String topic = archive.topic().name();
+      String url = archive.topic().archive().url();
+      for (ArchivedLogStatus log : archive.logs()) {
+        logs.add(
+            new LogProgress(
+                topic,
+                log.log(),
+                url,
+                log.historyId(),
+                log.trimOffset(),
+                log.archivedOffset(),
+                log.commitOffset(),
+                log.lagMs(),
+                log.confirmed(),
+                log.failure()));
+        table.addRow(
+            topic + "/" + log.log(),
+            log.archivedOffset(),
+            log.commitOffset(),
+            log.lagMs() / 1000 + " s",
+            !log.failure().isEmpty() ? "failing" : log.confirmed() ? "ok" : "awaiting an archiver",
+            url);
+      }
+    }
+    output.printResults(
+        logs,
+        () ->
+            logs.isEmpty()
+                ? List.of("No topic has an archive. See chainlog topic set-archive.")
+                : table.formatLines());
+    List<LogProgress> failing = logs.stream().filter(log -> !log.failure().isEmpty()).toList();
+    if (!failing.isEmpty()) {
+      LogProgress first = failing.getFirst();
+      throw new CommandException(
+          "%d of %d logs cannot be archived; %s/%d: %s"
+              .formatted(failing.size(), logs.size(), first.topic(), first.log(), first.failure()));
+    }
+  }
+
+  @Command(
+      name = "verify",
+      description = "Read every object, and name those that are missing, damaged or foreign.")
+  void verifyArchive(
+      @Parameters(
+              paramLabel = "URL",
+              arity = "0..1",
+              converter = ArchiveOptions.Url.class,
+              description =
+                  "Needs no cluster. Default: the cluster's archives, which must also reach its archived offsets.")
+          @Nullable String url,
+      @Mixin ArchiveVerification verification,
+      @Mixin ConnectionOptions connection) {
+    if (url == null) {
+      verification.verifyCluster(connection.fetchStatus().archives());
+    } else {
+      verification.verifyStore(ObjectStores.openStore(url));
+    }
+  }
+}
