@@ -15,6 +15,10 @@ public record CheckpointId(String name, LogName log) {
   private static final Pattern GROUP_CLIENT_ID = Pattern.compile("(" + NAME + "):group");
 
   public CheckpointId {
+    checkName(name);
+  }
+
+  static void checkName(String name) {
     if (!isValidName(name)) {
       throw new IllegalArgumentException("checkpoint name=" + name + " does not match " + NAME);
     }

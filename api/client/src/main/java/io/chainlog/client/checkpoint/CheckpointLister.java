@@ -44,7 +44,7 @@ final class CheckpointLister {
 
   CompletableFuture<List<CheckpointId>> listIds() {
     return topic
-        .listClientIds()
+        .listClientIds(clientId -> true)
         .thenCompose(this::findCurrentIds)
         .thenApply(ids -> List.copyOf(ids.keySet()));
   }

@@ -7,33 +7,47 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a head admits to the checkpoint topic. Compaction keeps only the values of registers, and
- * must not trim any other entry, so one such entry would stop it permanently.
+ * What a head admits to the checkpoint topic. Compaction keeps only the values of registers, so any
+ * other entry would have to be copied at every compaction.
  */
 public final class CheckpointRules {
   private static final Pattern OFFSET = Pattern.compile("[0-9]{1,18}");
 
   /** Each compaction takes a further id, so above this value ids must be consecutive. */
-  private static final long MAX_UNLINKED_REQUEST_ID = 1L << 62;
+  static final long MAX_UNLINKED_REQUEST_ID = 1L << 62;
+
+  /** The registers that keep the plain entries which release 1.0.0 admitted. */
+  private static final Pattern RETAINED_CLIENT_ID = Pattern.compile("retained:[0-9]+");
 
   private CheckpointRules() {}
+
+  /** Returns whether the entry is a deletion or a retained one, which release 1.1.0 misreads. */
+  public static boolean needsRelease12(byte[] buffer, int entryIndex) {
+    return isTombstone(buffer, entryIndex)
+        || isRetained(EntryFormat.getClientId(buffer, entryIndex));
+  }
 
   /** Returns why log {@code logIndex} cannot take the entry at {@code entryIndex}, or null. */
   public static @Nullable String findViolation(
       byte[] buffer, int entryIndex, long previousRequestId, int logIndex, int logCount) {
     String clientId = EntryFormat.getClientId(buffer, entryIndex);
-    if (CheckpointId.findName(clientId).isEmpty()) {
-      return "the client id names no checkpoint";
-    }
-    if (logIndex == 0 && logCount > 1) {
-      return null; // The registry is never compacted.
-    }
     if (!isRegister(clientId, logIndex, logCount)) {
-      return "the checkpoint belongs to log " + CheckpointTopic.selectLogIndex(clientId, logCount);
+      return CheckpointId.findName(clientId).isEmpty()
+          ? "the client id names no checkpoint"
+          : "the checkpoint belongs to log " + CheckpointTopic.selectLogIndex(clientId, logCount);
     }
     long requestId = EntryFormat.getRequestId(buffer, entryIndex);
     if (requestId > MAX_UNLINKED_REQUEST_ID && previousRequestId != requestId - 1) {
       return "the request id exceeds " + MAX_UNLINKED_REQUEST_ID;
+    }
+    if (isTombstone(buffer, entryIndex)) {
+      return null;
+    }
+    if (RegisterDeletion.isEndId(requestId)) {
+      return "the request id is reserved for a deletion";
+    }
+    if (logIndex == 0 && logCount > 1) {
+      return null; // A registration has no value.
     }
     var payload =
         new String(
@@ -46,8 +60,24 @@ public final class CheckpointRules {
         : null;
   }
 
+  /** In the registry, each registration counts as a register. */
   static boolean isRegister(String clientId, int logIndex, int logCount) {
-    return CheckpointId.findName(clientId).isPresent()
-        && CheckpointTopic.selectLogIndex(clientId, logCount) == logIndex;
+    return isRetained(clientId)
+        || (CheckpointId.findName(clientId).isPresent()
+            && (logIndex == 0 || CheckpointTopic.selectLogIndex(clientId, logCount) == logIndex));
+  }
+
+  static String formatRetainedClientId(long offset) {
+    return "retained:" + offset;
+  }
+
+  private static boolean isRetained(String clientId) {
+    return RETAINED_CLIENT_ID.matcher(clientId).matches();
+  }
+
+  private static boolean isTombstone(byte[] buffer, int entryIndex) {
+    return EntryFormat.getPayloadLength(buffer, entryIndex) == 0
+        && RegisterDeletion.isTombstone(
+            0, EntryFormat.decodeExtension(buffer, entryIndex).headers());
   }
 }

@@ -153,6 +153,51 @@ public final class CheckpointStore {
     return getWriter(id).submitSave(new CheckpointWriter.Save(position, metadata, guard, maxEpoch));
   }
 
+  /**
+   * Deletes a checkpoint after this store's earlier saves, and returns whether it existed. The next
+   * save of a store that has loaded or saved it fails with {@code STALE_CHECKPOINT}.
+   */
+  public CompletableFuture<Boolean> deleteCheckpoint(String name, LogName log) {
+    return deleteCheckpoint(new CheckpointId(name, log), value -> CompletableFuture.allOf());
+  }
+
+  /** Like {@link #deleteCheckpoint(String, LogName)}, for a value that {@code guard} accepts. */
+  public CompletableFuture<Boolean> deleteCheckpoint(
+      CheckpointId id, CheckpointTopic.DeletionGuard guard) {
+    CheckpointWriter writer = getWriter(id);
+    return writer
+        .awaitSaves()
+        .thenCompose(unused -> logs.findCurrentClientId(id))
+        .thenCompose(clientId -> topic.deleteRegister(clientId, guard))
+        .thenApply(
+            hasExisted -> {
+              writer.recordLoad(null);
+              return hasExisted;
+            });
+  }
+
+  /**
+   * Deletes every checkpoint with this name, those of deleted topics included, and the Kafka
+   * consumer group of that name. Returns false if there was neither.
+   *
+   * <p>It fails with {@code INVALID_ARGUMENT} while that group has members.
+   */
+  public CompletableFuture<Boolean> deleteReader(String name) {
+    CheckpointId.checkName(name);
+    List<CheckpointWriter> ownWriters =
+        writers.entrySet().stream()
+            .filter(writer -> writer.getKey().name().equals(name))
+            .map(Map.Entry::getValue)
+            .toList();
+    return Futures.mapConcurrently(ownWriters, CheckpointWriter::awaitSaves)
+        .thenCompose(unused -> new ReaderDeletion(topic, name).deleteRegisters())
+        .thenApply(
+            hasExisted -> {
+              ownWriters.forEach(writer -> writer.recordLoad(null));
+              return hasExisted;
+            });
+  }
+
   /** Returns the checkpoint and the log's range after it, from which the lag follows. */
   public CompletableFuture<CheckpointStatus> getStatus(String name, LogName log) {
     var id = new CheckpointId(name, log);

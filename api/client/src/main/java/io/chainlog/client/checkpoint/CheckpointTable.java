@@ -113,19 +113,28 @@ final class CheckpointTable<V> {
               scan.readEntryCount.addAndGet(result.entries().size());
               hasLostRange |= result.entries().isEmpty();
               // In reverse, so that only a page's newest value of each register is decoded.
+              var deletionIds = new HashMap<String, Long>();
               for (int index = result.entries().size() - 1; index >= 0; index--) {
-                addEntry(result.entries().get(index));
+                addEntry(result.entries().get(index), deletionIds);
               }
               nextOffset = result.nextOffset();
               return this;
             });
   }
 
-  private void addEntry(LogEntry entry) {
+  /** {@code deletionIds} has the highest tombstone of each register in the rest of the page. */
+  private void addEntry(LogEntry entry, Map<String, Long> deletionIds) {
     String clientId = entry.getClientId();
     Row<V> previous = rows.get(clientId);
     if (!scan.filter.test(clientId)
-        || (previous != null && previous.requestId() >= entry.getRequestId())) {
+        || (previous != null && previous.requestId() >= entry.getRequestId())
+        || deletionIds.getOrDefault(clientId, -1L) >= entry.getRequestId()) {
+      return;
+    }
+    if (RegisterDeletion.isTombstone(entry)) {
+      deletionIds.put(clientId, entry.getRequestId());
+      rows.remove(clientId);
+      scan.recordReplacement(clientId, previous == null ? null : previous.value(), null);
       return;
     }
     V value = scan.decoder.apply(clientId, copyEntry(log, entry));

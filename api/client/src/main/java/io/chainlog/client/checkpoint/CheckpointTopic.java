@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -29,7 +30,7 @@ import java.util.stream.IntStream;
  *
  * <p>A register lives in the log above 0 to which its client id maps as a key. Log 0 is the
  * registry: each client id appends one empty entry to it before its first write. In a topic of one
- * log the writes are the registry. Thread-safe.
+ * log the writes are the registry. {@link RegisterDeletion} describes deleted ones. Thread-safe.
  */
 public final class CheckpointTopic {
   private static final Set<ErrorCode> CONFLICT_CODES =
@@ -38,6 +39,22 @@ public final class CheckpointTopic {
           ErrorCode.REQUEST_EXPIRED,
           ErrorCode.REQUEST_UNDECIDABLE,
           ErrorCode.PREDECESSOR_MISSING);
+
+  /**
+   * What a writer needs to know of a register.
+   *
+   * @param value empty if it never had one, or was deleted
+   */
+  public record Register(Optional<NewEntry> value, long nextRequestId) {
+    public boolean isDeleted() {
+      return value.isEmpty() && nextRequestId > 0;
+    }
+  }
+
+  /** Runs after each read of a deletion, and cancels it by failing. A lost value is empty. */
+  public interface DeletionGuard {
+    CompletableFuture<?> checkValue(Optional<NewEntry> value);
+  }
 
   private final ChainlogClient client;
   private final LogName registryLog;
@@ -56,8 +73,13 @@ public final class CheckpointTopic {
     return code != null && code.isRequestIdRetired();
   }
 
-  /** Returns the register's value, or empty if it never had one. See also {@link #isValueLost}. */
+  /** Returns the register's value, or empty if it has none. See also {@link #isValueLost}. */
   public CompletableFuture<Optional<NewEntry>> readRegister(String clientId) {
+    return readForWrite(clientId).thenApply(Register::value);
+  }
+
+  /** Like {@link #readRegister}, with the request id for {@link #writeRegister}. */
+  public CompletableFuture<Register> readForWrite(String clientId) {
     return findLog(clientId).thenCompose(log -> readRegister(log, clientId, Request.NO_REQUEST_ID));
   }
 
@@ -70,17 +92,13 @@ public final class CheckpointTopic {
     // Compaction repeats a value under the next request id. With the same producer id, a write of
     // that value would succeed as a retry of the copy, even after another writer has replaced it.
     long producerId = AutomaticRequestIds.chooseProducerId(random);
-    ChainlogClient writer = client.withClientId(clientId);
     CompletableFuture<?> append =
         findLog(clientId)
             .thenCompose(
                 log ->
-                    requestId > 0 || log.equals(registryLog)
-                        ? CompletableFuture.completedFuture(log)
-                        : writer
-                            .append(registryLog, 0, new byte[0])
-                            .thenAccept(CheckpointTopic::checkRegistration)
-                            .thenApply(unused -> log))
+                    RegisterDeletion.isEndId(requestId - 1)
+                        ? prepareCreation(log, clientId, requestId).thenApply(unused -> log)
+                        : CompletableFuture.completedFuture(log))
             .thenCompose(
                 log ->
                     client.appendGroup(
@@ -92,6 +110,40 @@ public final class CheckpointTopic {
                             .withProducerId(producerId)
                             .encodeEntry(clientId.getBytes(UTF_8))));
     return detectConflict(append);
+  }
+
+  /** Deletes a register, even if its value is lost, and returns whether it existed. */
+  public CompletableFuture<Boolean> deleteRegister(String clientId, DeletionGuard guard) {
+    return readForWrite(clientId)
+        .thenCompose(
+            register ->
+                register.value().isPresent()
+                    ? deleteValue(clientId, register, guard)
+                    : finishEarlierDeletion(clientId, register).thenApply(unused -> false))
+        .exceptionallyCompose(
+            failure ->
+                isValueLost(failure)
+                    ? getHighestRequestId(clientId)
+                        .thenCompose(
+                            highestId ->
+                                RegisterDeletion.isEndId(highestId)
+                                    ? CompletableFuture.completedFuture(false)
+                                    : deleteValue(
+                                        clientId,
+                                        new Register(Optional.empty(), highestId + 1),
+                                        guard))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Writes what follows the tombstone at {@code requestId}. Repeatable. */
+  CompletableFuture<?> finishDeletion(LogName log, String clientId, long requestId) {
+    long endId = RegisterDeletion.findEndId(requestId);
+    return appendEndId(log, clientId, endId)
+        .thenCompose(
+            isWritten ->
+                log.equals(registryLog)
+                    ? CompletableFuture.completedFuture(isWritten)
+                    : appendEndId(registryLog, clientId, endId));
   }
 
   /** Returns false if {@code append} lost the compare-and-set of its register. */
@@ -139,15 +191,14 @@ public final class CheckpointTopic {
     return IntStream.range(Math.min(1, logCount - 1), logCount).boxed().toList();
   }
 
-  /** Returns the client ids of all registers. It reads only the registry, if that is complete. */
-  public CompletableFuture<Set<String>> listClientIds() {
-    return CheckpointTable.readLog(client, registryLog, RegisterScan.createIdScan(clientId -> true))
+  /** Returns the selected registers. It reads only the registry, if that is complete. */
+  public CompletableFuture<Set<String>> listClientIds(Predicate<String> filter) {
+    return CheckpointTable.readLog(client, registryLog, RegisterScan.createIdScan(filter))
         .thenCompose(
             registry ->
                 registry.getStartOffset() == 0 && !registry.hasLostRange()
                     ? CompletableFuture.completedFuture(registry.getRows().keySet())
-                    : readRegisters(RegisterScan.createIdScan(clientId -> true))
-                        .thenApply(Map::keySet));
+                    : readRegisters(RegisterScan.createIdScan(filter)).thenApply(Map::keySet));
   }
 
   /** Returns the index of the log that holds the register {@code clientId}. */
@@ -162,8 +213,60 @@ public final class CheckpointTopic {
             logCount -> new LogName(registryLog.topic(), selectLogIndex(clientId, logCount)));
   }
 
+  private CompletableFuture<Boolean> deleteValue(
+      String clientId, Register register, DeletionGuard guard) {
+    long requestId = register.nextRequestId();
+    if (RegisterDeletion.findEndId(requestId) > CheckpointRules.MAX_UNLINKED_REQUEST_ID) {
+      throw new ChainlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "checkpoint %s has requestId=%d, too high for a deletion".formatted(clientId, requestId));
+    }
+    return guard
+        .checkValue(register.value())
+        .thenCompose(unused -> findLog(clientId))
+        .thenCompose(
+            log ->
+                detectConflict(
+                        client.appendGroup(
+                            log,
+                            requestId - 1,
+                            RegisterDeletion.encodeTombstone(log, clientId, requestId)))
+                    .thenCompose(
+                        isWritten ->
+                            isWritten
+                                ? finishDeletion(log, clientId, requestId).thenApply(unused -> true)
+                                : deleteRegister(clientId, guard)));
+  }
+
+  private CompletableFuture<?> finishEarlierDeletion(String clientId, Register register) {
+    return register.isDeleted()
+        ? findLog(clientId)
+            .thenCompose(log -> finishDeletion(log, clientId, register.nextRequestId() - 1))
+        : CompletableFuture.allOf();
+  }
+
+  private CompletableFuture<Boolean> appendEndId(LogName log, String clientId, long endId) {
+    return detectConflict(
+        client.appendGroup(
+            log, Request.NO_REQUEST_ID, RegisterDeletion.encodeTombstone(log, clientId, endId)));
+  }
+
+  /** The former block's end id comes first, so that the last entry always has the highest id. */
+  private CompletableFuture<Void> prepareCreation(LogName log, String clientId, long firstId) {
+    CompletableFuture<?> deletion =
+        firstId == 0 ? CompletableFuture.allOf() : appendEndId(log, clientId, firstId - 1);
+    return deletion.thenCompose(
+        unused ->
+            log.equals(registryLog)
+                ? CompletableFuture.allOf()
+                : client
+                    .withClientId(clientId)
+                    .append(registryLog, firstId, new byte[0])
+                    .thenAccept(CheckpointTopic::checkRegistration));
+  }
+
   /** Compaction may copy and trim the value between two of the queries, which raises its id. */
-  private CompletableFuture<Optional<NewEntry>> readRegister(
+  private CompletableFuture<Register> readRegister(
       LogName log, String clientId, long trimmedRequestId) {
     return client
         .getHighestRequestId(log, clientId)
@@ -189,15 +292,20 @@ public final class CheckpointTopic {
                         }));
   }
 
-  private CompletableFuture<Optional<NewEntry>> readValue(
-      LogName log, String clientId, long requestId) {
-    if (requestId < 0) {
-      return CompletableFuture.completedFuture(Optional.empty());
+  private CompletableFuture<Register> readValue(LogName log, String clientId, long requestId) {
+    var absent = new Register(Optional.empty(), RegisterDeletion.findEndId(requestId) + 1);
+    if (RegisterDeletion.isEndId(requestId)) {
+      return CompletableFuture.completedFuture(absent);
     }
     return client
         .findRequest(log, clientId, requestId)
         .thenCompose(offset -> client.read(log, offset, 1))
-        .thenApply(result -> Optional.of(CheckpointTable.copyEntry(log, result.entries().get(0))));
+        .thenApply(result -> CheckpointTable.copyEntry(log, result.entries().get(0)))
+        .thenApply(
+            entry ->
+                RegisterDeletion.isTombstone(entry)
+                    ? absent
+                    : new Register(Optional.of(entry), requestId + 1));
   }
 
   private static void checkRegistration(AppendResult result) {

@@ -6,7 +6,6 @@ import io.chainlog.client.checkpoint.CheckpointedLogs.CompletedPosition;
 import io.chainlog.protocol.ErrorCode;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One store's saves of one checkpoint, one at a time, and the rule that fences a stale instance: a
  * save is refused if it would undo a change that this writer has not seen. That is a higher offset,
- * a move backwards or a reset. Thread-safe.
+ * a move backwards, a reset or a deletion. Thread-safe.
  */
 final class CheckpointWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStore.class);
@@ -55,6 +54,9 @@ final class CheckpointWriter {
       if (seen == null) {
         return current.generation() > 0;
       }
+      if (current.requestId() > RegisterDeletion.findEndId(seen.requestId())) {
+        return true;
+      }
       // A client of release 1.0.0 rewinds without a generation.
       return current.generation() > seen.generation()
           || (current.requestId() > seen.requestId()
@@ -81,6 +83,7 @@ final class CheckpointWriter {
   private final ArrayDeque<Submission> submissions = new ArrayDeque<>();
   private View currentView = new View(null);
   private boolean isSaving;
+  private CompletableFuture<Void> lastCompletion = CompletableFuture.allOf();
 
   CheckpointWriter(
       CheckpointId id,
@@ -98,11 +101,17 @@ final class CheckpointWriter {
     currentView = new View(record);
   }
 
+  /** Completes once every earlier save has succeeded or failed. */
+  synchronized CompletableFuture<Boolean> awaitSaves() {
+    return lastCompletion.handle((unused, failure) -> true);
+  }
+
   /** Ascending saves that arrive during another one are merged into one save of the last value. */
   CompletableFuture<Void> submitSave(Save save) {
     CompletableFuture<Void> completion = futureFactory.get();
     synchronized (this) {
       submissions.add(new Submission(save, currentView, completion));
+      lastCompletion = completion;
       if (isSaving) {
         return completion;
       }
@@ -212,38 +221,37 @@ final class CheckpointWriter {
     CheckpointRecord seen = view.seenRecord;
     return seen == null
         ? readAndWrite(clientId, save, view)
-        : writeRecord(clientId, seen, save, view);
+        : writeRecord(clientId, createSuccessor(seen, save, view), save, view);
   }
 
   private CompletableFuture<Void> readAndWrite(String clientId, Save save, View view) {
     return topic
-        .readRegister(clientId)
-        .thenApply(value -> value.map(CheckpointRecord::decodeRecord))
+        .readForWrite(clientId)
+        .thenApply(
+            register ->
+                register
+                    .value()
+                    .map(value -> createSuccessor(CheckpointRecord.decodeRecord(value), save, view))
+                    .orElseGet(() -> createFirstRecord(register, save, view)))
         .exceptionallyCompose(
             failure ->
                 save.isReset() && CheckpointTopic.isValueLost(failure)
                     ? substituteLostRecord(clientId, save)
+                        .thenApply(current -> createSuccessor(current, save, view))
                     : CompletableFuture.failedFuture(failure))
-        .thenCompose(current -> writeRecord(clientId, current.orElse(null), save, view));
+        .thenCompose(next -> writeRecord(clientId, next, save, view));
   }
 
   /** Uses a generation above every earlier one, so that running readers cannot undo the reset. */
-  private CompletableFuture<Optional<CheckpointRecord>> substituteLostRecord(
-      String clientId, Save save) {
+  private CompletableFuture<CheckpointRecord> substituteLostRecord(String clientId, Save save) {
     return topic
         .getHighestRequestId(clientId)
         .thenApply(
-            requestId ->
-                Optional.of(new CheckpointRecord(requestId, save.position(), requestId + 1, "")));
+            requestId -> new CheckpointRecord(requestId, save.position(), requestId + 1, ""));
   }
 
   private CompletableFuture<Void> writeRecord(
-      String clientId, @Nullable CheckpointRecord current, Save save, View view) {
-    CheckpointRecord next =
-        current == null
-            ? new CheckpointRecord(
-                0, save.position(), save.isReset() ? 1 : 0, save.metadata(), save.epoch())
-            : createSuccessor(current, save, view);
+      String clientId, CheckpointRecord next, Save save, View view) {
     return save.runGuard()
         .thenCompose(
             unused ->
@@ -257,6 +265,23 @@ final class CheckpointWriter {
               view.seenRecord = next;
               return CompletableFuture.completedFuture(null);
             });
+  }
+
+  private CheckpointRecord createFirstRecord(
+      CheckpointTopic.Register register, Save save, View view) {
+    if (register.isDeleted() && view.seenRecord != null && !save.isReset()) {
+      throw new ChainlogException(
+          ErrorCode.STALE_CHECKPOINT,
+          "STALE_CHECKPOINT: checkpoint %s of log %s was deleted; load it before saving offset=%d"
+              .formatted(id.name(), id.log(), save.position().offset()));
+    }
+    long requestId = register.nextRequestId();
+    return new CheckpointRecord(
+        requestId,
+        save.position(),
+        save.isReset() ? requestId + 1 : 0,
+        save.metadata(),
+        save.epoch());
   }
 
   private CheckpointRecord createSuccessor(CheckpointRecord current, Save save, View view) {

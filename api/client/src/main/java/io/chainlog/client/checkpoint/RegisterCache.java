@@ -121,7 +121,10 @@ public final class RegisterCache<V> {
   /** The last entry is the value, because a register's writers name the previous request id. */
   private void applyEntry(LogName log, LogEntry entry) {
     String clientId = entry.getClientId();
-    if (scan.filter.test(clientId)) {
+    if (RegisterDeletion.isTombstone(entry)) {
+      scan.replaceValue(values, clientId, Optional.empty());
+      values.remove(clientId);
+    } else if (scan.filter.test(clientId)) {
       V value = scan.decoder.apply(clientId, CheckpointTable.copyEntry(log, entry));
       scan.replaceValue(values, clientId, Optional.of(value));
     }

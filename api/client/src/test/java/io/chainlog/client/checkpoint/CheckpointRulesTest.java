@@ -3,6 +3,7 @@ package io.chainlog.client.checkpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.client.LogName;
 import io.chainlog.protocol.EntryFormat;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +28,16 @@ class CheckpointRulesTest {
         .contains("belongs to log " + LOG_INDEX);
     assertThat(findViolation(REGISTER, 0, -1, "", 0, 1)).contains("decimal offset");
     assertThat(findViolation(REGISTER, Long.MAX_VALUE, -1, "12", 0, 1)).contains("request id");
+  }
+
+  @Test
+  void reservesTheLastIdOfEachBlockForDeletions() {
+    long endId = RegisterDeletion.findEndId(5);
+    byte[] tombstone = RegisterDeletion.encodeTombstone(new LogName("t", 0), REGISTER, endId);
+
+    assertThat(CheckpointRules.findViolation(tombstone, 0, -1, LOG_INDEX, LOG_COUNT)).isNull();
+    assertThat(CheckpointRules.needsRelease12(tombstone, 0)).isTrue();
+    assertThat(findViolation(REGISTER, endId, -1, "12", LOG_INDEX, LOG_COUNT)).contains("reserved");
   }
 
   private static String findViolation(

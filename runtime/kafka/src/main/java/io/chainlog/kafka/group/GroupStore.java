@@ -3,7 +3,6 @@ package io.chainlog.kafka.group;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
-import io.chainlog.client.NewEntry;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointRecord;
@@ -357,13 +356,17 @@ final class GroupStore {
 
   private CompletableFuture<GroupSnapshot> readSnapshot() {
     return registers
-        .readRegister(register)
+        .readForWrite(register)
         .thenApplyAsync(
-            value -> {
-              requestId = value.map(NewEntry::requestId).orElse(Request.NO_REQUEST_ID);
-              return value
+            stored -> {
+              requestId = stored.nextRequestId() - 1;
+              return stored
+                  .value()
                   .map(entry -> GroupSnapshot.decodeSnapshot(entry.payload()))
-                  .orElse(lastSnapshot);
+                  .orElse(
+                      stored.isDeleted()
+                          ? GroupSnapshot.createEmpty(lastSnapshot.groupId())
+                          : lastSnapshot);
             },
             loop)
         .exceptionallyCompose(

@@ -8,6 +8,7 @@ import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.client.checkpoint.CheckpointCopier;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminJson;
@@ -76,13 +77,12 @@ public final class CheckpointCompactor implements AutoCloseable {
         failedLogIndexes.size());
   }
 
-  /**
-   * Runs on the core thread. The registry log has one entry for each checkpoint, and is omitted.
-   */
+  /** Runs on the core thread. The registry log has obsolete entries only after deletions. */
   public static List<Integer> findHeadedLogs(NodeCore core) {
     TopicDescriptor topic = core.getTable().findTopic(TopicNames.CHECKPOINTS);
     List<Integer> logIds = topic == null ? List.of() : topic.logIds();
-    return IntStream.range(logIds.size() == 1 ? 0 : 1, logIds.size())
+    boolean hasDeletions = core.getTable().getClusterVersion() >= ClusterVersion.RELEASE_1_2;
+    return IntStream.range(hasDeletions || logIds.size() == 1 ? 0 : 1, logIds.size())
         .filter(index -> core.isActingOrIdleHead(logIds.get(index)))
         .boxed()
         .toList();
@@ -122,12 +122,23 @@ public final class CheckpointCompactor implements AutoCloseable {
         < 2 * copiedCounts.getOrDefault(log.index(), 0L) + MIN_OBSOLETE_COUNT) {
       return;
     }
+    var copier = new CheckpointCopier(client, log);
+    long plainCount = 0;
+    for (long offset = range.startOffset(); offset < endOffset; offset += ENTRIES_PER_STEP) {
+      plainCount +=
+          awaitResult(
+              copier.countPlainEntries(offset, Math.min(endOffset, offset + ENTRIES_PER_STEP)));
+    }
+    // A log that release 1.0.0 used mostly for other data keeps its offsets.
+    if (endOffset - range.startOffset() < 2 * plainCount + MIN_OBSOLETE_COUNT) {
+      copiedCounts.put(log.index(), plainCount);
+      return;
+    }
     // The trim must fail if an operator gives up the copies or recreates the topic meanwhile.
     var base =
         (AdminResponse.Revision)
             sendAdminRequest(client, new AdminRequest.GetRevision(), AdminCondition.NONE);
     ReadPosition copiedEnd = awaitResult(client.findPosition(log, endOffset));
-    var copier = new CheckpointCopier(client, log);
     long copiedCount = 0;
     for (long offset = range.startOffset(); offset < endOffset; offset += ENTRIES_PER_STEP) {
       copiedCount +=

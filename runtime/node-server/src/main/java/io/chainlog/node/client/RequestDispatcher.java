@@ -1,6 +1,7 @@
 package io.chainlog.node.client;
 
 import io.chainlog.client.checkpoint.CheckpointRules;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.node.control.AdminRelay;
 import io.chainlog.node.runtime.NodeRuntime;
@@ -72,9 +73,15 @@ final class RequestDispatcher {
     core.handleAppend(client, append);
   }
 
-  private static @Nullable String findCheckpointViolation(
-      AppendView append, TopicDescriptor topic) {
+  private @Nullable String findCheckpointViolation(AppendView append, TopicDescriptor topic) {
+    int clusterVersion = core.getTable().getClusterVersion();
     for (int index = 0; index < append.getEntryCount(); index++) {
+      if (clusterVersion < ClusterVersion.RELEASE_1_2
+          && CheckpointRules.needsRelease12(
+              append.getBuffer(), append.getEntry(index).getEntryIndex())) {
+        return ClusterVersion.formatRefusal(
+            "removing a checkpoint or a plain entry", ClusterVersion.RELEASE_1_2, clusterVersion);
+      }
       String violation =
           CheckpointRules.findViolation(
               append.getBuffer(),
