@@ -1,6 +1,7 @@
 package io.chainlog.controller;
 
 import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.admin.ControllerStatus;
 import java.util.List;
 
@@ -52,6 +53,11 @@ public interface ControllerEnvironment {
 
   /** Returns a random value, from which the cluster id and the id of a leadership are made. */
   long generateRandomLong();
+
+  /** Returns by how many offsets a topic's reservation rises. The simulator uses small values. */
+  default long getReservationStep() {
+    return OffsetReservation.DEFAULT_STEP;
+  }
 
   default boolean usesStandbys() {
     return true;

@@ -61,7 +61,6 @@ public final class ChainTable {
       update.catalog().deletedTopics().forEach(this::deleteTopic);
       lossesByLogId =
           update.catalog().losses().stream()
-              .filter(loss -> !loss.ranges().isEmpty())
               .collect(Collectors.groupingBy(Catalog.AcceptedLoss::logId));
     }
     for (TopicDescriptor topic : update.topics()) {
@@ -124,7 +123,7 @@ public final class ChainTable {
     deletionListeners.add(listener);
   }
 
-  /** Returns the decisions that gave up ranges of the log. */
+  /** Returns the decisions that gave up entries of the log. */
   public List<Catalog.AcceptedLoss> listLosses(int logId) {
     return lossesByLogId.getOrDefault(logId, List.of());
   }

@@ -18,6 +18,15 @@ public record OffsetReservation(long firstOffset, long endOffset) {
    */
   public static final long UNKNOWN_OFFSET_COUNT = 100 * DEFAULT_STEP;
 
+  /**
+   * Returns the reservation up to a multiple of {@code step}, over half a step above {@code
+   * offset}.
+   */
+  public OffsetReservation raiseEndOffset(long offset, long step) {
+    return new OffsetReservation(
+        firstOffset, Math.max(endOffset, ((offset + step / 2) / step + 1) * step));
+  }
+
   /** Returns an end offset for a log that has reached {@code offset} under unknown reservations. */
   public static long skipUnknownOffsets(long offset) {
     return Math.ceilDiv(offset, DEFAULT_STEP) * DEFAULT_STEP + UNKNOWN_OFFSET_COUNT;

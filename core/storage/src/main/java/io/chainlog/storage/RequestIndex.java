@@ -2,6 +2,7 @@ package io.chainlog.storage;
 
 import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.ClientPageRequest;
+import io.chainlog.cluster.OffsetRange;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -67,4 +68,7 @@ public interface RequestIndex {
    * be appended again. Repeated calls are cheap and continue the work.
    */
   void abandonRequestIds(long fromOffset, long toOffset);
+
+  /** Records that no entry of this log's history is in {@code range}, so no id of it is missing. */
+  void coverSkippedRange(OffsetRange range);
 }

@@ -35,6 +35,10 @@ public final class Simulation {
     var loop = new EventLoop(seed, traceOutput);
     var cluster = new SimulatedCluster(loop, ClusterShape.drawShape(loop));
     loop.writeTrace(() -> "seed=" + seed + " " + cluster.getShape());
+    if (seed % 4 == 3) {
+      // With steps of 32 to 1,024 offsets, heads wait for reservations.
+      cluster.setReservationStep(32L << (seed / 4 % 6));
+    }
     Throwable failure = null;
     try {
       runPhases(cluster);
@@ -44,7 +48,7 @@ public final class Simulation {
     long committedEntries = 0;
     long epochCount = 0;
     for (ChainConfiguration chain : cluster.getChains()) {
-      committedEntries += cluster.getChecker().getLog(chain.logId()).getCommitOffset();
+      committedEntries += cluster.getChecker().getLog(chain.logId()).getEntries().size();
       epochCount += chain.epoch();
     }
     return new SeedResult(
@@ -68,6 +72,7 @@ public final class Simulation {
           CostModel.createMeasuredCosts(loop.getRandom().nextInt(1, 4))
               .multiplyCosts(loop.getRandom().nextInt(1, 5)));
     }
+
     cluster.startProcesses();
     var operator = new Operator(cluster);
     new RecoveryCheck(cluster, operator)

@@ -7,6 +7,7 @@ import io.chainlog.client.ReadPosition;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
+import io.chainlog.protocol.DeletedOffsetMessage;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -477,6 +478,14 @@ public final class LogSubscription extends PendingOperation implements Subscript
     }
 
     private void handleFinalRefusal(ChainlogException refusal) {
+      long firstOffset = DeletedOffsetMessage.findFirstOffset(refusal.getMessage());
+      if (position.offset() == 0 && firstOffset > 0) {
+        // A reader at offset 0 has read nothing of the deleted topic, so it starts the present one.
+        position = ReadPosition.ofOffset(firstOffset);
+        endAttempt();
+        context.operations.runOperationLater(LogSubscription.this);
+        return;
+      }
       StartPosition start = relativeStart;
       if (start != null
           && refusal.getErrorCode() == ErrorCode.OFFSET_TRIMMED

@@ -96,6 +96,13 @@ final class AppendAdmission {
       return refuseAppend(
           connection, append, ErrorCode.UNAVAILABLE, "the client has replaced this connection");
     }
+    if (!sequencer.hasReservedOffsets(append.getEntryCount())) {
+      return refuseAppend(
+          connection,
+          append,
+          ErrorCode.OVERLOADED,
+          "the controllers have not yet reserved offsets for the group");
+    }
     if (followsDrop) {
       return refuseAppend(
           connection, append, ErrorCode.PREDECESSOR_MISSING, "an earlier append was not admitted");

@@ -159,6 +159,7 @@ public final class AppendPipeline {
    * flight the batch grows instead, so the batch size follows the load without a fixed delay.
    */
   public void flushAppends() {
+    sequencer.refreshReservation();
     long firstOffset = sequencer.getEntries().getFirstOffset();
     sequencer.acknowledgeCommitted();
     timer.recordFlush(sequencer.getEntries().getFirstOffset());

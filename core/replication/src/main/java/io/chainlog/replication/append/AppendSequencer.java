@@ -43,12 +43,17 @@ final class AppendSequencer {
   private byte[] openBuffer = new byte[RecordBatch.HEADER_BYTES];
   private int openByteCount = RecordBatch.HEADER_BYTES;
 
+  /** A copy of the table's value, so that an append needs no lookup. */
+  private long reservedOffset;
+
   /** The log's present entries must be committed before the first append is added. */
   AppendSequencer(AppendServices services) {
     this.services = services;
     this.log = services.log();
     this.account = services.appendBudget().uncommitted.openAccount();
-    this.entries = new UncommittedEntries(log.getEndOffset());
+    this.entries =
+        new UncommittedEntries(Math.max(log.getEndOffset(), services.bounds().getResumeOffset()));
+    this.reservedOffset = services.bounds().getReservedOffset();
     this.bulkWindow = new BulkWindow(services.scheduler().getMonotonicNanos());
   }
 
@@ -65,7 +70,16 @@ final class AppendSequencer {
   }
 
   boolean hasCapacity() {
-    return account.hasCapacity();
+    return account.hasCapacity() && hasReservedOffsets(1);
+  }
+
+  /** Returns whether the controllers have reserved the next {@code entryCount} offsets. */
+  boolean hasReservedOffsets(int entryCount) {
+    return entries.getEndOffset() <= reservedOffset - entryCount;
+  }
+
+  void refreshReservation() {
+    reservedOffset = services.bounds().getReservedOffset();
   }
 
   boolean hasOpenBatch() {

@@ -3,6 +3,7 @@ package io.chainlog.replication.append;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ClusterClock;
 import io.chainlog.replication.LogAppender;
+import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.RequestRefuser;
 import io.chainlog.replication.dedup.RequestIdExchange;
 import io.chainlog.replication.health.PeerHealthMonitor;
@@ -14,6 +15,7 @@ import java.util.function.BooleanSupplier;
 /** The collaborators of one replica's appends. */
 public record AppendServices(
     LogStore log,
+    LogBounds bounds,
     LogAppender appender,
     RequestRefuser refuser,
     Scheduler scheduler,

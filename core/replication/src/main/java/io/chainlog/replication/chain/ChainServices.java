@@ -1,7 +1,9 @@
 package io.chainlog.replication.chain;
 
 import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.ClusterClock;
 import io.chainlog.replication.LogAppender;
+import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.MemoryLimits;
 import io.chainlog.replication.PeerMessenger;
 import io.chainlog.replication.destruction.DataDestroyer;
@@ -13,9 +15,11 @@ import io.chainlog.storage.NodeStore;
 /** The collaborators of one replica's roles and streams. */
 public record ChainServices(
     LogStore log,
+    LogBounds bounds,
     LogAppender appender,
     PeerMessenger messenger,
     Scheduler scheduler,
+    ClusterClock clock,
     NodeStore store,
     PeerHealthMonitor health,
     DataDestroyer destroyer,

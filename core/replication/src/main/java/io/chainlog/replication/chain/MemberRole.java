@@ -8,6 +8,7 @@ import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.protocol.InvariantViolationError;
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.replication.ClusterClock;
 import io.chainlog.replication.Ticks;
 import io.chainlog.storage.LogStore;
 import java.util.List;
@@ -18,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  * A member of a running chain, and the commit rule.
  *
  * <ol>
- *   <li>The head waits until no earlier head can hold a lease, then appends the epoch's marker.
+ *   <li>The head waits until no earlier head can hold a lease, then appends the epoch's marker. If
+ *       its log ends below the resume offset, it also appends a gap up to that offset.
  *   <li>Each member forwards records at once, while its own disk syncs them.
  *   <li>The durable offset follows: the minimum of the predecessor's and the member's own, and
- *       {@code NO_OFFSET} until the marker is synced.
+ *       {@code NO_OFFSET} until the marker and that gap are synced. No reader therefore sees a log
+ *       that ends before its gap.
  *   <li>The tail's durable offset is the commit offset. Its first value activates the epoch.
  * </ol>
  */
@@ -33,6 +36,7 @@ public final class MemberRole implements EpochRole {
   private final List<ChainMember> members;
   private final LogStore log;
   private final long epoch;
+  private final long resumeOffset;
   private final LeaseGrants grants;
   private final HeartbeatRounds heartbeats;
   private final LearnerStreams learnerStreams;
@@ -62,6 +66,7 @@ public final class MemberRole implements EpochRole {
     this.services = services;
     this.log = services.log();
     this.epoch = configuration.epoch();
+    this.resumeOffset = services.bounds().getResumeOffset();
     this.grants = grants;
     this.members = configuration.members();
     int index = configuration.findMemberIndex(services.messenger().getIdentity());
@@ -210,7 +215,9 @@ public final class MemberRole implements EpochRole {
     }
     LogPosition durablePosition = log.getDurablePosition();
     long durableOffset =
-        durablePosition.epoch() == epoch ? durablePosition.offset() : PeerMessage.NO_OFFSET;
+        durablePosition.epoch() == epoch && durablePosition.offset() >= resumeOffset
+            ? durablePosition.offset()
+            : PeerMessage.NO_OFFSET;
     if (receiver != null) {
       durableOffset = Math.min(durableOffset, receiver.getSourceDurableOffset());
     }
@@ -251,8 +258,23 @@ public final class MemberRole implements EpochRole {
     } else {
       services.appender().appendBatch(RecordBatch.createMarker(epoch, log.getEndOffset()));
     }
+    appendGap();
     markerAppended = true;
     term.recordMarker(epoch);
+  }
+
+  private void appendGap() {
+    while (log.getEndOffset() < resumeOffset) {
+      ClusterClock clock = services.clock();
+      log.appendBatch(
+          RecordBatch.createGap(
+              (int) Math.min(resumeOffset - log.getEndOffset(), Integer.MAX_VALUE),
+              epoch,
+              log.getEndOffset(),
+              Math.max(
+                  log.getLastTimestampMs(),
+                  clock.canAssignTimestamps() ? clock.readTimestampMs() : 0)));
+    }
   }
 
   private void scheduleMarker(long waitNanos) {

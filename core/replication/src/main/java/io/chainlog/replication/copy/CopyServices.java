@@ -3,6 +3,7 @@ package io.chainlog.replication.copy;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ChainTable;
 import io.chainlog.replication.ClusterClock;
+import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.MemoryLimits;
 import io.chainlog.replication.PeerMessenger;
 import io.chainlog.replication.dedup.RequestIdExchange;
@@ -14,6 +15,7 @@ import io.chainlog.storage.NodeStore;
 /** The collaborators of one replica's copy. */
 public record CopyServices(
     LogStore log,
+    LogBounds bounds,
     PeerMessenger messenger,
     Scheduler scheduler,
     NodeStore store,

@@ -92,6 +92,11 @@ public final class RangeCopier {
 
   public void handleTick() {
     readThroughLog.expireReads();
+    if (!log.hasDeduplicationState()) {
+      // A copied or recovered gap does not show whether it replaces entries.
+      OffsetRanges.intersectRanges(services.bounds().listSkippedRanges(), log.getGapRanges())
+          .forEach(log::coverSkippedRange);
+    }
     if (configuration != null
         && configuration.findMemberIndex(services.messenger().getIdentity()) == 0) {
       gapWriter.executeLoss(configuration);
@@ -163,13 +168,13 @@ public final class RangeCopier {
   public CopyProgress createProgress() {
     long bytesPerSecond =
         copiedBytes.computeRatePerSecond(services.scheduler().getMonotonicNanos());
-    long missingEntryCount = OffsetRanges.countEntries(log.getMissingRanges());
-    long remainingBytes = missingEntryCount * estimateEntryBytes();
+    List<OffsetRange> missingRanges = log.getMissingRanges();
+    long remainingBytes = estimateBytes(missingRanges);
     return new CopyProgress(
         remainingBytes,
         copiedBytes.getTotal(),
         bytesPerSecond,
-        missingEntryCount == 0 ? CopyProgress.Blocker.NONE : findBlocker(),
+        missingRanges.isEmpty() ? CopyProgress.Blocker.NONE : findBlocker(),
         deadline != null
             && deadline.isMissed(
                 services.scheduler().getMonotonicNanos(), copiedBytes.getTotal(), remainingBytes));
@@ -199,7 +204,7 @@ public final class RangeCopier {
               deadline.computeMinBytesPerSecond(
                   services.scheduler().getMonotonicNanos(),
                   copiedBytes.getTotal(),
-                  OffsetRanges.countEntries(missingRanges) * estimateEntryBytes());
+                  estimateBytes(missingRanges));
     }
     pacer.addRequiredRate(rate - requiredBytesPerSecond);
     requiredBytesPerSecond = rate;
@@ -369,7 +374,7 @@ public final class RangeCopier {
   private void storeBatches(CopyStream stream, List<RecordBatch> batches) {
     long byteCount = RecordBatch.countBytes(batches);
     copiedBytes.addAmount(byteCount);
-    copiedEntryCount += batches.getLast().getEndOffset() - batches.getFirst().getFirstOffset();
+    batches.forEach(batch -> copiedEntryCount += batch.isGap() ? 0 : batch.getEntryCount());
     limiter.recordCopy(
         byteCount,
         services.table().getCopyLimitBytesPerSecond(),
@@ -383,14 +388,15 @@ public final class RangeCopier {
         });
   }
 
+  private long estimateBytes(List<OffsetRange> ranges) {
+    return ranges.isEmpty() ? 0 : services.bounds().countEntries(ranges) * estimateEntryBytes();
+  }
+
   private long estimateEntryBytes() {
     if (copiedEntryCount > 0) {
       return Math.max(EntryFormat.HEADER_BYTES, copiedBytes.getTotal() / copiedEntryCount);
     }
-    long heldEntryCount =
-        log.getEndOffset()
-            - log.getStartOffset()
-            - OffsetRanges.countEntries(log.getMissingRanges());
+    long heldEntryCount = OffsetRanges.countEntries(log.listEntryRanges(log.getEndOffset()));
     return Math.max(EntryFormat.HEADER_BYTES, log.getStoredBytes() / Math.max(1, heldEntryCount));
   }
 }

@@ -2,6 +2,7 @@ package io.chainlog.replication.node;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.replication.LogAppender;
+import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.RequestRefuser;
 import io.chainlog.replication.append.AppendPipeline;
 import io.chainlog.replication.append.AppendServices;
@@ -24,6 +25,7 @@ import io.chainlog.storage.LogStore;
 final class ReplicaParts {
   private final NodeComponents node;
   private final LogStore log;
+  private final LogBounds bounds;
   private final Runnable flushRequester;
   private final LogAppender appender;
   private final RequestRefuser refuser;
@@ -34,6 +36,7 @@ final class ReplicaParts {
   ReplicaParts(NodeComponents node, LogStore log, Runnable flushRequester) {
     this.node = node;
     this.log = log;
+    this.bounds = new LogBounds(node.getTable(), log);
     this.flushRequester = flushRequester;
     this.appender = new LogAppender(log, node.getScheduler());
     this.refuser = new RequestRefuser(node.getIdentity().nodeId(), node.getTable(), log.getLogId());
@@ -43,9 +46,11 @@ final class ReplicaParts {
     this.chainServices =
         new ChainServices(
             log,
+            bounds,
             appender,
             node,
             node.getScheduler(),
+            node.getClock(),
             node.getStore(),
             node.getHealth(),
             node.getDestroyer(),
@@ -77,6 +82,7 @@ final class ReplicaParts {
     return new ReadService(
         new ReadServices(
             log,
+            bounds,
             copier.getReadThroughLog(),
             refuser,
             node.getScheduler(),
@@ -85,7 +91,6 @@ final class ReplicaParts {
             node.getBulkPacer(),
             node.getLatencies(),
             requestIds,
-            holders::getAcceptedLosses,
             node::getTableConfirmationNanos,
             node.getReadAheadBudget(),
             node.getSubscriptionLimit(),
@@ -96,6 +101,7 @@ final class ReplicaParts {
     return new RangeCopier(
         new CopyServices(
             log,
+            bounds,
             node,
             node.getScheduler(),
             node.getStore(),
@@ -138,6 +144,7 @@ final class ReplicaParts {
     return new AppendPipeline(
         new AppendServices(
             log,
+            bounds,
             appender,
             refuser,
             node.getScheduler(),

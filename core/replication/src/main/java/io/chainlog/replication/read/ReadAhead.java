@@ -174,7 +174,10 @@ final class ReadAhead {
           callback.accept(batches);
           if (!batches.isEmpty()) {
             long entryCount =
-                batches.getLast().getEndOffset() - batches.getFirst().getFirstOffset();
+                batches.stream()
+                    .filter(batch -> !batch.isGap())
+                    .mapToLong(RecordBatch::getEntryCount)
+                    .sum();
             entriesPerRead = Math.max(1, entryCount * readBytes / RecordBatch.countBytes(batches));
             maxReadCount = MAX_READ_COUNT;
             catchUpLimiter.recordLag(log.getLastTimestampMs() - batches.getLast().getTimestampMs());

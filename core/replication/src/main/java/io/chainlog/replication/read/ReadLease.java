@@ -44,7 +44,7 @@ final class ReadLease {
 
   /** The epoch must be active, so that no member of an earlier one can renew its lease. */
   void recordLosses() {
-    List<OffsetRange> losses = services.acceptedLosses().get();
+    List<OffsetRange> losses = services.bounds().listAcceptedLosses();
     if (!losses.equals(knownLosses)) {
       knownLosses = losses;
       lossesKnownNanos = getNowNanos();

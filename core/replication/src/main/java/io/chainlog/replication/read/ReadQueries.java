@@ -1,10 +1,12 @@
 package io.chainlog.replication.read;
 
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.LookupResult;
@@ -31,6 +33,7 @@ final class ReadQueries {
 
   private final ReadServices services;
   private final LogStore log;
+  private final LogBounds bounds;
   private final ReadBarrier barrier;
   private final ReadRefusals refusals;
   private int diskQueryCount;
@@ -38,6 +41,7 @@ final class ReadQueries {
   ReadQueries(ReadServices services, ReadBarrier barrier, ReadRefusals refusals) {
     this.services = services;
     this.log = services.log();
+    this.bounds = services.bounds();
     this.barrier = barrier;
     this.refusals = refusals;
   }
@@ -58,7 +62,7 @@ final class ReadQueries {
       // Committed entries are immutable, so a read that ends below the commit offset needs only
       // the lease.
       if (barrier.hasLease()
-          && read.fromOffset() >= log.getStartOffset()
+          && read.fromOffset() >= bounds.getStartOffset()
           && read.fromOffset() <= log.getCommitOffset() - read.maxEntries()) {
         readEntries(connection, read, -1);
         return;
@@ -75,7 +79,8 @@ final class ReadQueries {
       case Request.Read read -> readEntries(connection, read, log.getCommitOffset());
       case Request.GetOffsetRange _ ->
           connection.sendResponse(
-              new Response.OffsetRange(correlationId, log.getStartOffset(), log.getCommitOffset()));
+              new Response.OffsetRange(
+                  correlationId, bounds.getStartOffset(), log.getCommitOffset()));
       case Request.GetHighestRequestId query -> findHighestRequestId(connection, query);
       case Request.FindRequest query -> findRequest(connection, query);
       case Request.FindSizeBoundary query -> findSizeBoundary(connection, query);
@@ -87,7 +92,7 @@ final class ReadQueries {
   private void readEntries(ClientConnection connection, Request.Read read, long latestOffset) {
     int correlationId = read.correlationId();
     long fromOffset = read.fromOffset();
-    if (fromOffset < log.getStartOffset() || fromOffset > log.getCommitOffset()) {
+    if (fromOffset < bounds.getStartOffset() || fromOffset > log.getCommitOffset()) {
       refusals.refuseOffset(connection, correlationId, fromOffset);
     } else if (fromOffset == log.getCommitOffset()) {
       connection.sendResponse(new Response.Entries(correlationId, List.of(), latestOffset));
@@ -101,7 +106,9 @@ final class ReadQueries {
       ClientConnection connection, Request.Read read, long toOffset, long latestOffset) {
     long fromOffset = read.fromOffset();
     int maxBytes = Math.min(read.maxBytes(), MAX_READ_BYTES);
-    long entryBytes = log.getStoredBytes() / (log.getEndOffset() - log.getStartOffset());
+    long entryBytes =
+        log.getStoredBytes()
+            / Math.max(1, OffsetRanges.countEntries(log.listEntryRanges(log.getEndOffset())));
     long expectedBytes = Math.min(maxBytes, (toOffset - fromOffset) * entryBytes);
     Consumer<List<RecordBatch>> respond =
         batches -> completeRead(connection, read, batches, latestOffset);
@@ -225,7 +232,8 @@ final class ReadQueries {
           diskQueryCount--;
           connection.sendResponse(
               new Response.QueryResult(
-                  query.correlationId(), Math.min(offset, log.getCommitOffset())));
+                  query.correlationId(),
+                  Math.clamp(offset, bounds.getFirstOffset(), log.getCommitOffset())));
         });
   }
 
@@ -253,7 +261,9 @@ final class ReadQueries {
                         "entries at or after timestampMs=%d may have been trimmed; the log starts at startOffset=%d"
                             .formatted(query.timestampMs(), log.getStartOffset()));
               } else {
-                connection.sendResponse(new Response.QueryResult(query.correlationId(), offset));
+                connection.sendResponse(
+                    new Response.QueryResult(
+                        query.correlationId(), Math.max(offset, bounds.getFirstOffset())));
               }
             });
   }
@@ -263,7 +273,7 @@ final class ReadQueries {
    * offset}.
    */
   private boolean isTimeTrimmed(long timestampMs, long offset) {
-    return log.getStartOffset() > 0
+    return log.getStartOffset() > bounds.getFirstOffset()
         && offset <= log.getStartOffset()
         && timestampMs <= log.getTrimmedTimestampMs();
   }

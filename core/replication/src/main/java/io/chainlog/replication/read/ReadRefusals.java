@@ -2,28 +2,29 @@ package io.chainlog.replication.read;
 
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.protocol.DeletedOffsetMessage;
 import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LostRangeMessage;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.RequestRefuser;
 import io.chainlog.storage.LogStore;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The refusals that reads and subscriptions share. */
 final class ReadRefusals {
   private final RequestRefuser refuser;
   private final LogStore log;
-  private final Supplier<List<OffsetRange>> acceptedLosses;
+  private final LogBounds bounds;
   private final ReadBarrier barrier;
 
   ReadRefusals(ReadServices services, ReadBarrier barrier) {
     this.refuser = services.refuser();
     this.log = services.log();
-    this.acceptedLosses = services.acceptedLosses();
+    this.bounds = services.bounds();
     this.barrier = barrier;
   }
 
@@ -44,6 +45,14 @@ final class ReadRefusals {
 
   /** Refuses an offset that is trimmed, missing here, or (after a read barrier) past the end. */
   void refuseOffset(ClientConnection connection, int correlationId, long offset) {
+    if (offset >= 0 && offset < bounds.getFirstOffset()) {
+      refuser.refuseRequest(
+          connection,
+          correlationId,
+          ErrorCode.OFFSET_TRIMMED,
+          DeletedOffsetMessage.formatMessage(offset, bounds.getFirstOffset()));
+      return;
+    }
     boolean isLastTrimmed = offset >= 0 && offset == log.getStartOffset() - 1;
     if ((offset >= log.getStartOffset() && offset <= log.getCommitOffset())
         || (isLastTrimmed && log.isTrimBoundaryPending())) {
@@ -60,7 +69,7 @@ final class ReadRefusals {
         code,
         EntryFingerprints.addToMessage(
             "offset=%d is outside the valid range: startOffset=%d, latestOffset=%d"
-                .formatted(offset, log.getStartOffset(), log.getCommitOffset()),
+                .formatted(offset, bounds.getStartOffset(), log.getCommitOffset()),
             isLastTrimmed ? log.getTrimBoundary().fingerprint() : EntryFingerprints.UNKNOWN));
   }
 
@@ -73,11 +82,12 @@ final class ReadRefusals {
     if (batches.isEmpty()) {
       refuseOffset(connection, correlationId, offset);
     }
+    List<OffsetRange> acceptedLosses = bounds.listAcceptedLosses();
     for (int index = 0; index < batches.size(); index++) {
-      OffsetRange lost = findLostRange(batches.get(index));
+      OffsetRange lost = findLostRange(acceptedLosses, batches.get(index));
       if (lost != null) {
         if (index == 0) {
-          refuseLostRange(connection, correlationId, lost);
+          refuseLostOffset(connection, correlationId, offset, lost);
         }
         return batches.subList(0, index);
       }
@@ -86,20 +96,29 @@ final class ReadRefusals {
   }
 
   /** An accepted loss also covers entries that this replica has regained since. */
-  private @Nullable OffsetRange findLostRange(RecordBatch batch) {
-    OffsetRange accepted = OffsetRanges.findRange(acceptedLosses.get(), batch.getEndOffset() - 1);
+  private static @Nullable OffsetRange findLostRange(
+      List<OffsetRange> acceptedLosses, RecordBatch batch) {
+    OffsetRange accepted = OffsetRanges.findRange(acceptedLosses, batch.getEndOffset() - 1);
     return accepted == null && batch.isGap()
         ? new OffsetRange(batch.getFirstOffset(), batch.getEndOffset())
         : accepted;
   }
 
-  private void refuseLostRange(ClientConnection connection, int correlationId, OffsetRange lost) {
-    if (barrier.canReportLoss()) {
+  private void refuseLostOffset(
+      ClientConnection connection, int correlationId, long offset, OffsetRange lost) {
+    OffsetRange skipped = OffsetRanges.findRange(bounds.listSkippedRanges(), offset);
+    // The wait for the leases of a lost chain starts when the controllers have recorded its gap.
+    if (barrier.canReportLoss()
+        && (skipped == null
+            || OffsetRanges.findRange(bounds.listAcceptedLosses(), offset) != null)) {
       refuser.refuseRequest(
           connection,
           correlationId,
           ErrorCode.OFFSET_LOST,
-          LostRangeMessage.formatMessage(lost.fromOffset(), lost.toOffset()));
+          skipped == null
+              ? LostRangeMessage.formatMessage(lost.fromOffset(), lost.toOffset())
+              : LostRangeMessage.formatLostEnd(
+                  Math.max(skipped.fromOffset(), bounds.getFirstOffset()), skipped.toOffset()));
     } else {
       refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
     }

@@ -1,9 +1,9 @@
 package io.chainlog.replication.read;
 
-import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.memory.ByteBudget;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ClusterClock;
+import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.RequestRefuser;
 import io.chainlog.replication.SubscriptionLimit;
 import io.chainlog.replication.copy.BulkPacer;
@@ -12,13 +12,12 @@ import io.chainlog.replication.dedup.RequestIdExchange;
 import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.replication.schedule.WorkScheduler;
 import io.chainlog.storage.LogStore;
-import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /** The collaborators of one replica's reads and subscriptions. */
 public record ReadServices(
     LogStore log,
+    LogBounds bounds,
     ReadThroughLog readThroughLog,
     RequestRefuser refuser,
     Scheduler scheduler,
@@ -27,7 +26,6 @@ public record ReadServices(
     BulkPacer bulkPacer,
     NodeLatencies latencies,
     RequestIdExchange requestIds,
-    Supplier<List<OffsetRange>> acceptedLosses,
     LongSupplier tableConfirmationNanos,
     ByteBudget readAheadBudget,
     SubscriptionLimit subscriptionLimit,

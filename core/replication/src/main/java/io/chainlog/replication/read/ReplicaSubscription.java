@@ -134,7 +134,8 @@ final class ReplicaSubscription {
         requestHeartbeat();
         return;
       }
-      List<RecordBatch> batches = nextOffset < log.getStartOffset() ? List.of() : pollBatches();
+      List<RecordBatch> batches =
+          nextOffset < services.bounds().getStartOffset() ? List.of() : pollBatches();
       if (batches == null) {
         return;
       }

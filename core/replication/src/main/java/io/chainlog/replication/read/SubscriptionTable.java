@@ -163,7 +163,7 @@ final class SubscriptionTable {
   private void recordDelivery() {
     long entryCount = log.getCommitOffset() - pushedOffset;
     RecordBatch batch = entryCount > 0 ? log.findCachedBatch(pushedOffset) : null;
-    if (batch != null) {
+    if (batch != null && !batch.isGap()) {
       long ageMs = services.clock().readTimestampMs() - batch.getTimestampMs();
       services
           .latencies()

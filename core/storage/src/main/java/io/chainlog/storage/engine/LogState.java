@@ -171,7 +171,11 @@ final class LogState {
         break;
       }
       skipEntries(batch.getFirstOffset());
-      indexEntries(batch, /* addsIds= */ true, /* addsHints= */ true);
+      if (batch.isGap()) {
+        gapOffsets.addRange(batch.getFirstOffset(), batch.getEndOffset());
+      } else {
+        indexEntries(batch, /* addsIds= */ true, /* addsHints= */ true);
+      }
       uncommittedBytes -= batch.getByteCount();
       commitOffset = batch.getEndOffset();
     }

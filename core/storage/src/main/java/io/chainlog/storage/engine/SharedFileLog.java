@@ -363,6 +363,15 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
+  public void coverSkippedRange(OffsetRange range) {
+    if (!state.clients.exactIds.coversRange(range.fromOffset(), range.toOffset())) {
+      state.clients.coverRange(range.fromOffset(), range.toOffset());
+      recordCoverageChange();
+      services.checkpoints().requestCheckpoint(Priority.SOON);
+    }
+  }
+
+  @Override
   public void findRequest(byte[] clientId, long requestId, Consumer<LookupResult> callback) {
     services.requestFinder().findRequest(this, clientId, requestId, callback);
   }

@@ -57,6 +57,7 @@ final class LastCopyIsKept {
       ReferenceLog log = cluster.getChecker().getLog(copy.logId());
       if (!log.isDeleted()
           && log.containsBatch(copy.batch())
+          && log.findSkippedRange(copy.batch().getFirstOffset()) == null
           && copy.batch().getEndOffset() > log.getTrimOffset()) {
         removedCopies.add(copy);
       }

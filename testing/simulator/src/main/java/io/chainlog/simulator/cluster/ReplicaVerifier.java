@@ -57,10 +57,12 @@ public final class ReplicaVerifier {
       retryLater();
     } else if (nextOffset < endOffset) {
       replica.readBatches(nextOffset, endOffset, 1 << 20, this::compareBatches);
-    } else if (endOffset == 0) {
+    } else if (log.findEntryBefore(endOffset) == null) {
       remainingLookups = 0;
     } else {
-      CommittedEntry entry = log.getEntry(loop.getRandom().nextLong(endOffset));
+      CommittedEntry entry =
+          loop.drawElement(
+              log.getEntries().stream().filter(other -> other.offset() < endOffset).toList());
       byte[] clientId = entry.key().clientId().getBytes(StandardCharsets.UTF_8);
       replica.findRequest(clientId, entry.key().requestId(), result -> checkLookup(entry, result));
     }

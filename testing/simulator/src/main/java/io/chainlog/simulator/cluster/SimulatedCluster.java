@@ -3,6 +3,7 @@ package io.chainlog.simulator.cluster;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.replication.health.FailureTimeouts;
@@ -42,6 +43,7 @@ public final class SimulatedCluster {
   private long tableVersion;
   private @Nullable CostModel costModel;
   private @Nullable StorageOptions storageOptions;
+  private long reservationStep = OffsetReservation.DEFAULT_STEP;
   private UnaryOperator<Poll> pollFilter = poll -> poll;
   private long minimumFailureTimeoutNanos = FailureTimeouts.DEFAULT_MINIMUM_NANOS;
 
@@ -112,6 +114,15 @@ public final class SimulatedCluster {
   StorageOptions drawStorageOptions() {
     return Objects.requireNonNullElseGet(
         storageOptions, () -> StorageOptions.createTinyOptions(loop.getRandom()));
+  }
+
+  /** Sets the step of offset reservations for the leaders that are elected afterwards. */
+  public void setReservationStep(long step) {
+    reservationStep = step;
+  }
+
+  long getReservationStep() {
+    return reservationStep;
   }
 
   /** Sets a function that changes each poll as it leaves its node. */

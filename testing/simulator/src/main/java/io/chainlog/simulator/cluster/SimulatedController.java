@@ -48,6 +48,11 @@ public final class SimulatedController implements ControllerEnvironment {
     return name;
   }
 
+  @Override
+  public long getReservationStep() {
+    return cluster.getReservationStep();
+  }
+
   /** Starts a process with no state, which gets a snapshot or the whole log from the leader. */
   public void startProcess() {
     if (findProcess() == null) {

@@ -6,6 +6,7 @@ import io.chainlog.simulator.cluster.NodeProcess;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.invariant.ReferenceLog;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.storage.LogStore;
@@ -90,11 +91,14 @@ final class DiskDamage {
   /** Kills the members of a chain, and damages one committed entry on all of them but one. */
   void damageEntryOnAllButOneDisk() {
     ChainConfiguration chain = loop.drawElement(cluster.getChains());
-    long commitOffset = cluster.getChecker().getLog(chain.logId()).getCommitOffset();
-    if (commitOffset == 0 || !budget.isFullyRedundant()) {
+    ReferenceLog log = cluster.getChecker().getLog(chain.logId());
+    if (log.getCommitOffset() == 0 || !budget.isFullyRedundant()) {
       return;
     }
-    long offset = random.nextBoolean() ? commitOffset - 1 : random.nextLong(commitOffset);
+    long offset =
+        Math.min(
+            log.getCommitOffset() - 1,
+            random.nextBoolean() ? Long.MAX_VALUE : log.drawOffset(random));
     var members = new ArrayList<>(cluster.getMembers(chain));
     members.forEach(member -> timeline.stopNode(member, SimulatedNode::crashProcess));
     members.remove(random.nextInt(members.size()));

@@ -279,9 +279,7 @@ public final class FaultInjector {
   private void trimLog() {
     List<ChainConfiguration> chains = cluster.getChains();
     int logIndex = random.nextInt(chains.size());
-    long commitOffset = cluster.getChecker().getLog(chains.get(logIndex).logId()).getCommitOffset();
-    operator.sendRequest(
-        new AdminRequest.TrimLog(
-            Operator.TOPIC, logIndex, random.nextLong(commitOffset + 1), false));
+    long offset = cluster.getChecker().getLog(chains.get(logIndex).logId()).drawOffset(random);
+    operator.sendRequest(new AdminRequest.TrimLog(Operator.TOPIC, logIndex, offset, false));
   }
 }

@@ -2,7 +2,10 @@ package io.chainlog.simulator.invariant;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.TableUpdate;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.EntryGroups;
@@ -37,6 +40,7 @@ public final class InvariantChecker {
   private final PlannersReachFixedPoint fixedPoint;
   private final ClientOrderIsKept clientOrder = new ClientOrderIsKept();
   private final ReturningNodeCatchesUp catchUp = new ReturningNodeCatchesUp();
+  private final OffsetIsAssignedOnce offsets = new OffsetIsAssignedOnce();
   private final List<Invariant> invariants;
   private final RareStateCounter rareStates;
 
@@ -49,6 +53,7 @@ public final class InvariantChecker {
             new AcknowledgedEntryPersists(),
             new RequestOccupiesOneOffset(),
             new ReadersAgreeOnEntries(),
+            offsets,
             new ReadsAreCurrentAndCommitted(),
             quorum,
             new SingleHead(),
@@ -95,6 +100,10 @@ public final class InvariantChecker {
       update.catalog().deletedTopics().stream()
           .flatMap(topic -> topic.logIds().stream())
           .forEach(logId -> getLog(logId).recordDeletion());
+      update
+          .catalog()
+          .losses()
+          .forEach(loss -> getLog(loss.logId()).recordResumeOffset(loss.gapEndOffset()));
     }
     for (ChainConfiguration chain : update.chains()) {
       ReferenceLog log = getLog(chain.logId());
@@ -103,7 +112,11 @@ public final class InvariantChecker {
       log.addConfiguration(chain);
       quorum.recordLog(chain.logId());
     }
-    update.topics().forEach(quorum::recordTopic);
+    for (TopicDescriptor topic : update.topics()) {
+      quorum.recordTopic(topic);
+      offsets.recordTopic(topic);
+      topic.logIds().forEach(logId -> getLog(logId).recordFirstOffset(topic.getFirstOffset()));
+    }
   }
 
   public void recordReplicatedBatch(int logId, RecordBatch batch) {
@@ -168,16 +181,33 @@ public final class InvariantChecker {
     observeLastEpoch(cursor);
     // A rebuilt history is inexact, so its commits are checked once it has become a member's.
     long checkedOffset = replica.isRebuilt() ? 0 : replica.getCommitOffset();
-    for (; cursor.commitOffset < checkedOffset; cursor.commitOffset++) {
+    while (cursor.commitOffset < checkedOffset) {
       if (cursor.commitOffset == cursor.log.getCommitOffset()) {
         commitNextBatch(node, replica, cursor.log);
       }
-      CommittedEntry entry = cursor.log.getEntry(cursor.commitOffset);
+      OffsetRange skipped = cursor.log.findSkippedRange(cursor.commitOffset);
+      if (skipped != null) {
+        checkSkippedRange(node, replica, skipped);
+        cursor.commitOffset = Math.min(checkedOffset, skipped.toOffset());
+        continue;
+      }
+      CommittedEntry entry = cursor.log.getEntry(cursor.commitOffset++);
       invariants.forEach(
           invariant -> invariant.checkReplicaCommit(node, replica, cursor.log, entry));
     }
     for (int index = 0; index < invariants.size(); index++) {
       invariants.get(index).checkStep(node, replica, cursor.log);
+    }
+  }
+
+  private static void checkSkippedRange(ObservedNode node, LogStore replica, OffsetRange range) {
+    if (!OffsetRanges.intersectRanges(
+            replica.listEntryRanges(replica.getCommitOffset()), List.of(range))
+        .isEmpty()) {
+      throw new PromiseViolationError(
+          "P3",
+          "%s committed entries in the gap %s of logId=%d"
+              .formatted(node, range, replica.getLogId()));
     }
   }
 
@@ -205,6 +235,12 @@ public final class InvariantChecker {
 
   private void commitNextBatch(ObservedNode node, LogStore replica, ReferenceLog log) {
     long firstOffset = log.getCommitOffset();
+    OffsetRange gap = OffsetRanges.findRange(replica.getGapRanges(), firstOffset);
+    if (gap != null) {
+      log.addGap(gap.toOffset());
+      rareStates.countState(RareState.OFFSETS_SKIPPED);
+      return;
+    }
     long epoch = replica.getEpochHistory().getEpochAt(firstOffset);
     RecordBatch batch = log.findReplicatedBatch(epoch, firstOffset);
     if (batch == null && hasChainOfOne(log, epoch)) {

@@ -21,6 +21,8 @@ public enum RareState {
   OUTCOME_UNKNOWN,
   OFFSET_TRIMMED,
   RANGE_GIVEN_UP,
+  /** A log resumed after a gap, or started above the offsets of a deleted topic. */
+  OFFSETS_SKIPPED,
   DISK_FULL_REFUSAL,
   CLIENT_INDEX_COPIED_IN_PAGES,
   LOOKUP_ANSWERED_BY_HOLDER,

@@ -35,7 +35,7 @@ final class ReadersAgreeOnEntries extends Invariant {
     if (response instanceof Response.Refused refused
         && refused.code() == ErrorCode.OFFSET_TRIMMED) {
       requireThat(
-          fromOffset < sent.log().getTrimOffset(),
+          fromOffset < sent.log().getStartOffset(),
           "%s refused %s as trimmed with trimOffset=%d",
           node,
           sent.request(),

@@ -21,7 +21,8 @@ final class ReadsAreCurrentAndCommitted extends Invariant {
           case Response.Entries entries -> areValidEntries(sent, entries);
           case Response.OffsetRange range ->
               isCurrentEnd(sent, range.latestOffset())
-                  && range.startOffset() <= sent.log().getTrimOffset();
+                  && range.startOffset() >= sent.log().getFirstOffset()
+                  && range.startOffset() <= sent.log().getStartOffset();
           case Response.QueryResult result -> isValidResult(sent, result.value());
           case Response.Refused refused
               when refused.code() == ErrorCode.REQUEST_EXPIRED
@@ -91,16 +92,12 @@ final class ReadsAreCurrentAndCommitted extends Invariant {
     if (offset < 0 || offset > log.getCommitOffset()) {
       return false;
     }
+    // The times of lost entries are unknown, and a read of such an offset fails.
     OffsetRange lost = log.findLostRange(offset);
-    if (lost != null) {
-      // The times of lost entries are unknown, and a read of this offset fails.
-      return lost.fromOffset() == 0
-          || log.getEntry(lost.fromOffset() - 1).batch().getTimestampMs() < timestampMs;
-    }
-    boolean skipsNone =
-        offset == 0 || log.getEntry(offset - 1).batch().getTimestampMs() < timestampMs;
-    return skipsNone
-        && (offset >= sent.committedAtSend()
+    CommittedEntry previous = log.findEntryBefore(lost == null ? offset : lost.fromOffset());
+    return (previous == null || previous.batch().getTimestampMs() < timestampMs)
+        && (lost != null
+            || offset >= sent.committedAtSend()
             || log.getEntry(offset).batch().getTimestampMs() >= timestampMs);
   }
 }

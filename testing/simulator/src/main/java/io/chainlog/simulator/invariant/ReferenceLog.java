@@ -8,10 +8,12 @@ import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.RecordBatch;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,13 @@ public final class ReferenceLog {
   private final Map<RequestKey, CommittedEntry> entriesByKey = new HashMap<>();
   private final Map<LogPosition, RecordBatch> replicatedBatches = new HashMap<>();
   private final TreeMap<Long, ChainConfiguration> configurations = new TreeMap<>();
+  private long commitOffset;
+  private long firstOffset;
+
+  /** The highest offset up to which a controller has published a gap. */
+  private long resumeOffset;
+
+  private List<OffsetRange> skippedRanges = List.of();
   private long trimOffset;
   private List<OffsetRange> destroyedRanges = List.of();
   private List<OffsetRange> lostRanges = List.of();
@@ -39,12 +48,44 @@ public final class ReferenceLog {
   }
 
   public long getCommitOffset() {
-    return entries.size();
+    return commitOffset;
+  }
+
+  /** Returns the offset at which the log starts, above those of deleted topics. */
+  public long getFirstOffset() {
+    return firstOffset;
+  }
+
+  /** Returns the committed entries, in order. */
+  public List<CommittedEntry> getEntries() {
+    return Collections.unmodifiableList(entries);
+  }
+
+  /**
+   * Records that a fault has destroyed the entries from {@code offset} on, with their request ids.
+   */
+  public void recordLostEnd(long offset) {
+    List<CommittedEntry> lostEntries = entries.subList(findIndex(offset), entries.size());
+    lostEntries.forEach(entry -> entriesByKey.remove(entry.key()));
+    lostEntries.clear();
+    commitOffset = offset;
+    skippedRanges =
+        OffsetRanges.intersectRanges(skippedRanges, OffsetRanges.createRanges(0, offset));
+  }
+
+  /** Returns the gap around {@code offset} that a head has appended in place of no entry. */
+  public @Nullable OffsetRange findSkippedRange(long offset) {
+    return skippedRanges.isEmpty() ? null : OffsetRanges.findRange(skippedRanges, offset);
   }
 
   /** Returns the highest trim offset that a controller has published. */
   public long getTrimOffset() {
     return trimOffset;
+  }
+
+  /** Returns the highest offset below which a node may refuse reads as trimmed. */
+  public long getStartOffset() {
+    return Math.max(trimOffset, firstOffset);
   }
 
   /** Records that a fault may have destroyed every copy of {@code ranges}. */
@@ -55,7 +96,7 @@ public final class ReferenceLog {
   /** Returns the parts of {@code ranges} of which no fault has destroyed every copy. */
   public List<OffsetRange> selectIntactRanges(List<OffsetRange> ranges) {
     return OffsetRanges.subtractRanges(
-        ranges,
+        OffsetRanges.subtractRanges(ranges, skippedRanges),
         OffsetRanges.mergeRanges(destroyedRanges, OffsetRanges.createRanges(0, trimOffset)));
   }
 
@@ -69,7 +110,7 @@ public final class ReferenceLog {
   }
 
   public @Nullable OffsetRange findLostRange(long offset) {
-    return OffsetRanges.findRange(lostRanges, offset);
+    return OffsetRanges.findRange(OffsetRanges.mergeRanges(lostRanges, skippedRanges), offset);
   }
 
   /** Returns whether the entry was trimmed or given up. */
@@ -78,7 +119,40 @@ public final class ReferenceLog {
   }
 
   public CommittedEntry getEntry(long offset) {
-    return entries.get(Math.toIntExact(offset));
+    CommittedEntry entry = findEntryAtOrAfter(offset);
+    if (entry == null || entry.offset() != offset) {
+      throw new PromiseViolationError(
+          "P3", "logId=%d has no entry at offset=%d".formatted(logId, offset));
+    }
+    return entry;
+  }
+
+  public @Nullable CommittedEntry findEntryAtOrAfter(long offset) {
+    int index = findIndex(offset);
+    return index < entries.size() ? entries.get(index) : null;
+  }
+
+  public @Nullable CommittedEntry findEntryBefore(long offset) {
+    int index = findIndex(offset);
+    return index > 0 ? entries.get(index - 1) : null;
+  }
+
+  /**
+   * Draws an offset up to the commit offset. Gaps are long, so they count as much as all entries.
+   */
+  public long drawOffset(RandomGenerator random) {
+    return skippedRanges.isEmpty() || entries.isEmpty() || random.nextBoolean()
+        ? random.nextLong(commitOffset + 1)
+        : entries.get(random.nextInt(entries.size())).offset();
+  }
+
+  /** Returns the number of entries below {@code offset}. */
+  private int findIndex(long offset) {
+    long index = Math.min(offset, commitOffset);
+    for (OffsetRange range : skippedRanges) {
+      index -= Math.clamp(offset - range.fromOffset(), 0, range.countEntries());
+    }
+    return Math.toIntExact(index);
   }
 
   public @Nullable CommittedEntry findEntry(RequestKey key) {
@@ -88,7 +162,7 @@ public final class ReferenceLog {
   /** Returns the highest request id of {@code clientId} below {@code endOffset}, or -1. */
   public long findHighestRequestId(String clientId, long endOffset) {
     long highest = -1;
-    for (CommittedEntry entry : entries.subList(0, (int) Math.min(endOffset, entries.size()))) {
+    for (CommittedEntry entry : entries.subList(0, findIndex(endOffset))) {
       if (entry.key().clientId().equals(clientId)) {
         highest = Math.max(highest, entry.key().requestId());
       }
@@ -102,8 +176,8 @@ public final class ReferenceLog {
       OffsetRange lost = findLostRange(batch.getFirstOffset());
       return lost != null && batch.getEndOffset() <= lost.toOffset();
     }
-    return batch.getFirstOffset() < getCommitOffset()
-        && getEntry(batch.getFirstOffset()).batch().equals(batch);
+    CommittedEntry entry = findEntryAtOrAfter(batch.getFirstOffset());
+    return entry != null && entry.batch().equals(batch);
   }
 
   /**
@@ -160,6 +234,28 @@ public final class ReferenceLog {
   void addEntry(CommittedEntry entry) {
     entries.add(entry);
     entriesByKey.put(entry.key(), entry);
+    commitOffset++;
+  }
+
+  void addGap(long endOffset) {
+    if (endOffset > resumeOffset) {
+      throw new PromiseViolationError(
+          "P3",
+          "no decision justifies the gap of logId=%d from %d to %d"
+              .formatted(logId, commitOffset, endOffset));
+    }
+    skippedRanges =
+        OffsetRanges.mergeRanges(skippedRanges, OffsetRanges.createRanges(commitOffset, endOffset));
+    commitOffset = endOffset;
+  }
+
+  void recordFirstOffset(long offset) {
+    firstOffset = offset;
+    recordResumeOffset(offset);
+  }
+
+  void recordResumeOffset(long offset) {
+    resumeOffset = Math.max(resumeOffset, offset);
   }
 
   void recordDeletionRequest() {

@@ -46,10 +46,10 @@ final class ReturningNodeCatchesUp extends Invariant {
 
   @Override
   void checkStep(ObservedNode node, LogStore replica, ReferenceLog log) {
-    if (log.getCommitOffset() == 0 || !node.isActingHead(log.getLogId())) {
+    CommittedEntry last = log.findEntryBefore(log.getCommitOffset());
+    if (last == null || !node.isActingHead(log.getLogId())) {
       return;
     }
-    CommittedEntry last = log.getEntry(log.getCommitOffset() - 1);
     if (replica.getEndOffset() <= last.offset()
         || !log.isInHistory(last, replica.getEpochHistory())) {
       LogPosition end = replica.getEndPosition();

@@ -81,14 +81,15 @@ final class RandomRequestSource {
     long offset =
         loop.drawChance(0.5)
             ? Math.max(0, endOffset + random.nextInt(-3, 3))
-            : random.nextLong(endOffset + 1);
+            : log.drawOffset(random);
     return switch (random.nextInt(7)) {
       case 0, 1 ->
           new Request.Read(id, logId, offset, random.nextInt(1, 50), random.nextInt(1, 4_000));
       case 2 -> new Request.GetHighestRequestId(id, logId, key.clientId());
       case 3 -> new Request.FindRequest(id, logId, key.clientId(), key.requestId());
       case 4 -> {
-        long timestampMs = offset < endOffset ? log.getEntry(offset).batch().getTimestampMs() : 0;
+        CommittedEntry entry = log.findEntryAtOrAfter(offset);
+        long timestampMs = entry == null ? 0 : entry.batch().getTimestampMs();
         yield new Request.FindTimestamp(id, logId, timestampMs + random.nextInt(2));
       }
       default ->
@@ -111,8 +112,8 @@ final class RandomRequestSource {
 
   /** Draws a committed request of any client and any age, or an arbitrary id of an own client. */
   private RequestKey drawKey(ReferenceLog log) {
-    if (log.getCommitOffset() > 0 && loop.drawChance(0.3)) {
-      return log.getEntry(random.nextLong(log.getCommitOffset())).key();
+    if (!log.getEntries().isEmpty() && loop.drawChance(0.3)) {
+      return loop.drawElement(log.getEntries()).key();
     }
     if (loop.drawChance(0.1)) {
       return new RequestKey(MACHINE + random.nextInt(RARE_CLIENT_COUNT), random.nextInt(2));

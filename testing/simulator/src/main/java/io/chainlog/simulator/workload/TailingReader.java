@@ -43,7 +43,9 @@ final class TailingReader implements SubscriptionListener {
   }
 
   boolean hasReadAll() {
-    return log.isDeleted() ? hasSeenDeletion : nextOffset == log.getCommitOffset();
+    return log.isDeleted()
+        ? hasSeenDeletion
+        : Math.max(nextOffset, log.getFirstOffset()) == log.getCommitOffset();
   }
 
   @Override
@@ -53,6 +55,7 @@ final class TailingReader implements SubscriptionListener {
             entry.getClientId().getBytes(StandardCharsets.UTF_8),
             entry.getRequestId(),
             entry.getPayload());
+    nextOffset = Math.max(nextOffset, log.getFirstOffset());
     if (entry.getOffset() != nextOffset
         || nextOffset >= log.getCommitOffset()
         || !log.getEntry(nextOffset).hasSameBytes(bytes)) {
@@ -64,10 +67,11 @@ final class TailingReader implements SubscriptionListener {
 
   @Override
   public void handleError(ChainlogException error) {
-    OffsetRange lost = log.findLostRange(nextOffset);
-    if (lost == null && nextOffset > 0) {
+    long offset = Math.max(nextOffset, log.getFirstOffset());
+    OffsetRange lost = log.findLostRange(offset);
+    if (lost == null && offset > log.getFirstOffset()) {
       // A position cannot be compared if the entry before it was given up.
-      lost = log.findLostRange(nextOffset - 1);
+      lost = log.findLostRange(offset - 1);
     }
     if (error.getErrorCode() == ErrorCode.UNKNOWN_TOPIC && log.isDeleted()) {
       hasSeenDeletion = true;
@@ -77,8 +81,7 @@ final class TailingReader implements SubscriptionListener {
     } else if (error.getErrorCode() == ErrorCode.OFFSET_LOST && lost != null) {
       nextOffset = lost.toOffset();
       cluster.getLoop().schedule(0, this::startReading);
-    } else if (error.getErrorCode() == ErrorCode.OFFSET_TRIMMED
-        && nextOffset < log.getTrimOffset()) {
+    } else if (error.getErrorCode() == ErrorCode.OFFSET_TRIMMED && offset < log.getTrimOffset()) {
       nextOffset = log.getTrimOffset();
       cluster.getLoop().schedule(0, this::startReading);
     } else {

@@ -1,0 +1,137 @@
+package io.chainlog.replication;
+
+import io.chainlog.cluster.Catalog;
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.EpochHistory;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.protocol.LogGap;
+import io.chainlog.storage.LogStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Which offsets of one replica's log can have entries, according to the chain table. */
+public final class LogBounds {
+  private final ChainTable table;
+  private final LogStore log;
+
+  public LogBounds(ChainTable table, LogStore log) {
+    this.table = table;
+    this.log = log;
+  }
+
+  /** Returns the end of the offsets that belong to deleted topics of the same name. */
+  public long getFirstOffset() {
+    OffsetReservation reservation = findReservation();
+    return reservation == null ? 0 : reservation.firstOffset();
+  }
+
+  /** Returns the start of the log as clients see it. */
+  public long getStartOffset() {
+    return Math.max(log.getStartOffset(), getFirstOffset());
+  }
+
+  /** Returns the offset below which no head may assign one. It is constant within an epoch. */
+  public long getResumeOffset() {
+    return table.listLosses(log.getLogId()).stream()
+        .mapToLong(Catalog.AcceptedLoss::gapEndOffset)
+        .reduce(getFirstOffset(), Math::max);
+  }
+
+  /** Returns the offset from which on no head may assign one yet. */
+  public long getReservedOffset() {
+    OffsetReservation reservation = findReservation();
+    return reservation == null ? Long.MAX_VALUE : reservation.endOffset();
+  }
+
+  /** Counts the offsets of {@code ranges} that are in no gap, for estimates of their size. */
+  public long countEntries(List<OffsetRange> ranges) {
+    return OffsetRanges.countEntries(OffsetRanges.subtractRanges(ranges, listGapRanges()));
+  }
+
+  /**
+   * Returns the gaps that a head has appended before a resume offset, and that replace no entry.
+   */
+  public List<OffsetRange> listSkippedRanges() {
+    List<OffsetRange> candidates = listGapRanges();
+    List<Catalog.AcceptedLoss> losses = table.listLosses(log.getLogId());
+    for (Catalog.AcceptedLoss loss : losses) {
+      candidates = OffsetRanges.subtractRanges(candidates, selectOlderRanges(loss));
+    }
+    List<OffsetRange> skippedRanges = OffsetRanges.createRanges(0, getFirstOffset());
+    for (Catalog.AcceptedLoss loss : losses) {
+      OffsetRange range = OffsetRanges.findRange(candidates, loss.gapEndOffset() - 1);
+      if (range != null) {
+        skippedRanges = OffsetRanges.mergeRanges(skippedRanges, List.of(range));
+      }
+    }
+    return skippedRanges;
+  }
+
+  /** Returns the gaps between the start offset and the commit offset, in ascending order. */
+  public List<LogGap> listGaps() {
+    List<OffsetRange> ranges =
+        OffsetRanges.intersectRanges(
+            listGapRanges(), OffsetRanges.createRanges(getStartOffset(), log.getCommitOffset()));
+    if (ranges.isEmpty()) {
+      return List.of();
+    }
+    List<OffsetRange> skippedRanges = listSkippedRanges();
+    var gaps = new ArrayList<LogGap>();
+    for (OffsetRange range : OffsetRanges.intersectRanges(ranges, skippedRanges)) {
+      gaps.add(new LogGap(range.fromOffset(), range.toOffset(), LogGap.Kind.END));
+    }
+    for (OffsetRange range : OffsetRanges.subtractRanges(ranges, skippedRanges)) {
+      gaps.add(
+          new LogGap(
+              range.fromOffset(),
+              range.toOffset(),
+              hasLostIds(range) ? LogGap.Kind.ENTRIES_AND_IDS : LogGap.Kind.ENTRIES));
+    }
+    gaps.sort(Comparator.comparingLong(LogGap::fromOffset));
+    return gaps;
+  }
+
+  /** Returns the offsets that were given up, whether or not this replica has regained entries. */
+  public List<OffsetRange> listAcceptedLosses() {
+    ChainConfiguration chain = table.findChain(log.getLogId());
+    List<OffsetRange> ranges = chain == null ? List.of() : chain.repairs().acceptedLosses();
+    for (Catalog.AcceptedLoss loss : table.listLosses(log.getLogId())) {
+      ranges = OffsetRanges.mergeRanges(ranges, selectOlderRanges(loss));
+    }
+    return ranges;
+  }
+
+  private List<OffsetRange> listGapRanges() {
+    return OffsetRanges.mergeRanges(
+        OffsetRanges.mergeRanges(listAcceptedLosses(), log.getGapRanges()),
+        OffsetRanges.createRanges(0, getFirstOffset()));
+  }
+
+  /**
+   * Before cluster version 4, a later loss may have assigned the offsets of {@code loss} again. An
+   * entry from before the epoch of the loss is still one that was given up.
+   */
+  private List<OffsetRange> selectOlderRanges(Catalog.AcceptedLoss loss) {
+    EpochHistory.Marker marker = log.getEpochHistory().findMarkerAfter(loss.epoch() - 1);
+    return OffsetRanges.intersectRanges(
+        loss.ranges(),
+        OffsetRanges.createRanges(
+            0, marker == null ? log.getEndOffset() : marker.position().offset()));
+  }
+
+  private boolean hasLostIds(OffsetRange range) {
+    return table.listLosses(log.getLogId()).stream()
+        .filter(loss -> loss.gapEndOffset() > 0)
+        .anyMatch(loss -> !OffsetRanges.intersectRanges(loss.ranges(), List.of(range)).isEmpty());
+  }
+
+  private @Nullable OffsetReservation findReservation() {
+    TopicDescriptor topic = table.findTopicOfLog(log.getLogId());
+    return topic == null ? null : topic.reservation();
+  }
+}
