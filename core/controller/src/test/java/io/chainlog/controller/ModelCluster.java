@@ -50,6 +50,7 @@ final class ModelCluster implements ControllerEnvironment {
 
   int followerVersion = ClusterVersion.LATEST;
   int initialClusterVersion;
+  String controllerSite = "";
   int electionCount;
   long logBytes;
   long endOffset;
@@ -122,7 +123,7 @@ final class ModelCluster implements ControllerEnvironment {
                     id + ":1",
                     id.equals("c0"),
                     true,
-                    "",
+                    controllerSite,
                     id.equals("c0") ? ClusterVersion.LATEST : followerVersion))
         .toList();
   }

@@ -8,6 +8,7 @@ import io.chainlog.cluster.admin.ArchivedLogStatus;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
+import io.chainlog.cluster.admin.SiteStatus;
 import io.chainlog.controller.admin.StatusWarnings;
 import io.chainlog.controllerserver.raft.RaftReplica;
 import io.chainlog.http.monitoring.MetricSet;
@@ -99,6 +100,22 @@ final class ControllerProbe implements ProcessProbe {
           node.clockSkewMs() / 1000.0,
           "node",
           node.id());
+    }
+    for (SiteStatus site : status.sites()) {
+      metrics.addFlag(
+          "cluster_site_down",
+          "Whether most nodes of the site do not poll.",
+          site.down(),
+          "site",
+          site.name());
+      metrics.addGauge(
+          "cluster_site_nodes_up",
+          "Nodes of the site that poll.",
+          site.upNodeCount(),
+          "site",
+          site.name());
+      metrics.addGauge(
+          "cluster_site_heads", "Heads in the site.", site.headCount(), "site", site.name());
     }
     for (NodeStatus.State state : NodeStatus.State.values()) {
       long count = status.nodes().stream().filter(node -> node.state() == state).count();

@@ -317,6 +317,7 @@ class StatusPageTest {
                 changes,
                 new ClusterStatus.Counters(0, 0, 0, 0, 0),
                 List.of(warnings),
+                List.of(),
                 List.of())));
   }
 

@@ -158,6 +158,7 @@ public final class AdminHistory {
   private static boolean isIdempotent(AdminRequest request) {
     return !(request instanceof AdminRequest.AcceptDataLoss
         || request instanceof AdminRequest.DeclareNodeLost
+        || request instanceof AdminRequest.DeclareSiteLost
         || request instanceof AdminRequest.ResumeLog
         || request instanceof AdminRequest.ResumeAllLogs
         || request instanceof AdminRequest.RemoveNode

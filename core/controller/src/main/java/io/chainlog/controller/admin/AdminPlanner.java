@@ -1,5 +1,6 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -112,6 +113,13 @@ public final class AdminPlanner {
         yield new DirectoryPreviews(state, lost, List.of(operations.getNode()))
             .guardOutcome(operations.declareLost(lost.preview()), baseRevision, clusterTimeMs);
       }
+      case AdminRequest.DrainSite drain ->
+          selectSite(drain.site()).drainSite(drain.preview(), observer.viewChains(nowMs));
+      case AdminRequest.UndrainSite undrain -> selectSite(undrain.site()).undrainSite();
+      case AdminRequest.DeclareSiteLost lost ->
+          selectSite(lost.site()).declareLost(lost.preview(), observer.viewChains(nowMs));
+      case AdminRequest.SetSiteOutageWait set ->
+          SiteOperations.setOutageWait(set, state.getSettings());
       case AdminRequest.CheckSafeToStop check -> viewMaintenance().checkSafeToStop(check.node());
       case AdminRequest.BeginMaintenance begin ->
           viewMaintenance().beginMaintenance(begin, clusterTimeMs);
@@ -143,7 +151,8 @@ public final class AdminPlanner {
                 settings.controllerAddresses(),
                 bytesPerSecond,
                 settings.restore(),
-                state.getSettings().addressesByControllerId())),
+                state.getSettings().addressesByControllerId(),
+                settings.siteOutageWaitMs())),
         bytesPerSecond == 0
             ? "Copies have no rate limit."
             : "Each copy is limited to %d bytes a second.".formatted(bytesPerSecond));
@@ -194,6 +203,10 @@ public final class AdminPlanner {
     return new MaintenanceOperations(observer.viewNodes(nowMs), observer.viewChains(nowMs));
   }
 
+  private SiteOperations selectSite(String site) {
+    return new SiteOperations(site, observer.viewNodes(nowMs));
+  }
+
   private NodeOperations selectNode(String nodeId) {
     NodeRecord node = state.findNode(nodeId);
     if (node == null || node.presence() == NodeRecord.Presence.REMOVED) {
@@ -207,6 +220,9 @@ public final class AdminPlanner {
    * controller never forgets the first address of an id.
    */
   private AdminOutcome recordReplacement(AdminRequest.ReplaceController request) {
+    if (request.oldId().isEmpty()) {
+      AdminException.checkClusterVersion(state, ClusterVersion.RELEASE_1_2, "adding a controller");
+    }
     String address = state.getSettings().addressesByControllerId().get(request.newId());
     if (address != null && !address.equals(request.pollAddress())) {
       throw AdminException.rejectArgument(

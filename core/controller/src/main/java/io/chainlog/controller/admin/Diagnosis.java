@@ -204,7 +204,11 @@ record Diagnosis(State state, String reason, String resolution) {
             .findFirst()
             .orElse(null);
     if (awaited == null) {
-      return new Diagnosis(State.SHORT, reason, findRepairAdvice(view));
+      return view.listAwaitedHolders().stream()
+          .filter(holder -> !holder.node().isLive() && view.getChain().learners().isEmpty())
+          .findFirst()
+          .map(holder -> diagnoseSiteOutage(holder, reason))
+          .orElseGet(() -> new Diagnosis(State.SHORT, reason, findRepairAdvice(view)));
     }
     return new Diagnosis(
         State.SHORT,
@@ -217,6 +221,14 @@ record Diagnosis(State state, String reason, String resolution) {
             ? ""
             : "start %1$s, or let a spare replace it: chainlog node end-maintenance %1$s"
                 .formatted(awaited.getId()));
+  }
+
+  private static Diagnosis diagnoseSiteOutage(ReplicaView holder, String reason) {
+    return new Diagnosis(
+        State.SHORT,
+        "%s; no spare replaces %s yet, because it may return with site %s"
+            .formatted(reason, holder.getId(), holder.getSite()),
+        formatRestartAdvice(List.of(holder.node())));
   }
 
   private static Diagnosis diagnoseRecovery(ChainView view) {

@@ -12,6 +12,7 @@ import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.cluster.admin.SiteStatus;
 import io.chainlog.controller.planning.ChainHealth;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeLoads;
@@ -40,6 +41,7 @@ public final class StatusBuilder {
   private final ClusterStatus.Counters counters;
   private final List<NodeView> nodes;
   private final List<ChainView> views;
+  private final List<SiteStatus> sites;
   private final List<ArchiveStatus> archives;
   private final Map<String, Long> clockSkewsMs;
   private final List<String> warnings = new ArrayList<>();
@@ -71,6 +73,12 @@ public final class StatusBuilder {
             : null;
     nodes = guard.isHalted() ? guard.getObservations().viewNodes(nowMs) : observer.viewNodes(nowMs);
     views = observer.viewChains(nowMs);
+    sites =
+        guard.isHalted()
+            ? List.of()
+            : observer
+                .getSiteOutages()
+                .buildStatuses(nodes, observer.createPlacement(nowMs).getLoads(), nowMs);
     archives = ArchiveStatusBuilder.buildArchives(state, observer, clock.getTimeMs(nowMs), nowMs);
     warnings.addAll(ArchiveStatusBuilder.listWarnings(archives));
     clockSkewsMs = clock.measureSkewsMs(nowMs);
@@ -104,6 +112,7 @@ public final class StatusBuilder {
                         replicaCounts.getOrDefault(node.getId(), 0L).intValue(),
                         loads.countHeads(node.getId())))
             .toList();
+    warnings.addAll(SiteWarnings.listFaultWarnings(sites, controllers));
     warnings.addAll(StatusWarnings.listWarnings(controllers, nodeStatuses, logs));
     if (halt == null) {
       warnings.addAll(StatusWarnings.listDivergenceWarnings(views));
@@ -121,7 +130,8 @@ public final class StatusBuilder {
         reconfigurations,
         counters,
         warnings,
-        archives);
+        archives,
+        sites);
   }
 
   private NodeStatus buildNode(NodeView node, int replicaCount, int headCount) {

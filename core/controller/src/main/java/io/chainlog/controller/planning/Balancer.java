@@ -1,6 +1,7 @@
 package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.SiteLabels;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ReplicaMove;
 import java.util.ArrayList;
@@ -33,9 +34,9 @@ public final class Balancer {
         view.replicas().values().stream()
             .filter(holder -> !view.isMember(holder) && holder.report() != null)
             .filter(holder -> holder.node().isSteady())
-            .filter(holder -> view.estimateBytesToCopy(holder) <= getMaxReturnBytes(view));
+            .filter(view::isShortCopy);
     Change.PutLog move = planMove(view, returnedHolders, placement);
-    return move != null ? move : planHandover(view, placement.getLoads());
+    return move != null ? move : planHandover(view, placement);
   }
 
   /** Returns at most one move for each log, to any node, whatever it has to copy. */
@@ -51,11 +52,6 @@ public final class Balancer {
     return changes;
   }
 
-  /** Half of the log, or an amount that takes a few seconds. */
-  private static long getMaxReturnBytes(ChainView view) {
-    return Math.max(view.getLogBytes() / 2, 256L << 20);
-  }
-
   private static boolean isMovable(ChainView view) {
     int chainLength = view.topic().chainLength();
     return view.isFullyReplicated()
@@ -63,7 +59,8 @@ public final class Balancer {
         && new ChainHealth(view).getRetainedMembers().size() == chainLength;
   }
 
-  private static Change.@Nullable PutLog planHandover(ChainView view, NodeLoads loads) {
+  private static Change.@Nullable PutLog planHandover(ChainView view, Placement placement) {
+    NodeLoads loads = placement.getLoads();
     List<ReplicaView> members = view.getRegisteredMembers();
     String headId = members.getFirst().getId();
     int headCount = loads.countHeads(headId);
@@ -74,12 +71,70 @@ public final class Balancer {
             .min(Comparator.comparingInt(member -> loads.countHeads(member.getId())))
             .orElse(null);
     if (target == null) {
-      return null;
+      return planSiteHandover(view, placement);
     }
     String reason =
         "balance: %s has %d heads and %s has %d"
             .formatted(headId, headCount, target.getId(), loads.countHeads(target.getId()));
     return ChainPlanner.planHandover(new ChainHealth(view), target, reason);
+  }
+
+  /** Keeps the balance of the nodes, and lowers the sum of the sites' squared head counts. */
+  private static Change.@Nullable PutLog planSiteHandover(ChainView view, Placement placement) {
+    NodeView head = view.getRegisteredMembers().getFirst().node();
+    if (head.getSite().isEmpty()) {
+      return null;
+    }
+    NodeLoads loads = placement.getLoads();
+    SiteLoads sites = placement.getSiteLoads();
+    return view.getRegisteredMembers().stream()
+        .filter(
+            member ->
+                member.node().isSteady()
+                    && member.node().acceptsHeadRole()
+                    && !member.getSite().isEmpty())
+        .filter(member -> loads.countHeads(member.getId()) < loads.countHeads(head.getId()))
+        .filter(member -> sites.countHeads(member.node()) <= sites.countHeads(head) - 2)
+        .min(Comparator.comparingInt(member -> sites.countHeads(member.node())))
+        .map(
+            target ->
+                ChainPlanner.planHandover(
+                    new ChainHealth(view),
+                    target,
+                    "balance: site %s has %d heads and site %s has %d"
+                        .formatted(
+                            head.getSite(),
+                            sites.countHeads(head),
+                            target.getSite(),
+                            sites.countHeads(target.node()))))
+        .orElse(null);
+  }
+
+  /**
+   * Returns the nodes to which a replica may move. While a holder in a site without a member has
+   * most of the log or may return with it, no other node starts a copy.
+   */
+  private static Stream<ReplicaView> listMoveTargets(ChainView view, Placement placement) {
+    List<ReplicaView> returning =
+        view.replicas().values().stream()
+            .filter(holder -> view.wouldAddSite(holder) && holder.canReturn())
+            .filter(holder -> holder.node().poll() == null || view.isShortCopy(holder))
+            .filter(
+                holder ->
+                    holder.isAwaitedWithSite()
+                        || holder.node().timeSinceLastPollMs() < Timeouts.MAX_HOLDER_WAIT_MS)
+            .toList();
+    if (!returning.isEmpty()) {
+      return returning.stream();
+    }
+    // A log in one site cannot wait for its turn.
+    boolean isInOneSite =
+        SiteLabels.countSites(view.getRegisteredMembers().stream().map(ReplicaView::getSite)) < 2;
+    return placement
+        .listCandidates(view)
+        .filter(
+            candidate ->
+                isInOneSite || placement.getSiteLoads().acceptsPlannedCopy(view, candidate));
   }
 
   private static Change.@Nullable PutLog planDomainMove(ChainView view, Placement placement) {
@@ -102,8 +157,7 @@ public final class Balancer {
               : placement.chooseReplica(
                   view,
                   peers,
-                  placement
-                      .listCandidates(view)
+                  listMoveTargets(view, placement)
                       .filter(
                           candidate -> Placement.computeDomainCost(candidate.node(), peers) < cost)
                       .filter(
@@ -185,6 +239,7 @@ public final class Balancer {
       ChainView view, NodeView source, ReplicaView target, Placement placement) {
     placement.getLoads().addReplicas(source.getId(), -1);
     placement.recordReplica(view, target.node());
+    placement.getSiteLoads().addCopy(target.node());
     placement
         .getSpace()
         .recordReservation(

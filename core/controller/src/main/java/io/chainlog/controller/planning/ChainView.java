@@ -182,6 +182,27 @@ public record ChainView(
         .anyMatch(learner -> countMissingSites(members) == 0 || addsMissingSite(members, learner));
   }
 
+  /** Returns the holders without a live member process that are expected back with their site. */
+  public List<ReplicaView> listAwaitedHolders() {
+    return replicas.values().stream()
+        .filter(
+            holder -> holder.isAwaitedWithSite() && !(isMember(holder) && holder.node().isLive()))
+        .filter(holder -> holder.node().poll() == null || isShortCopy(holder))
+        .toList();
+  }
+
+  /** Returns whether {@code holder} is in a site without a member, and two members share one. */
+  boolean wouldAddSite(ReplicaView holder) {
+    List<String> sites =
+        getRegisteredMembers().stream()
+            .map(ReplicaView::getSite)
+            .filter(site -> !site.isEmpty())
+            .toList();
+    return !holder.getSite().isEmpty()
+        && !sites.contains(holder.getSite())
+        && SiteLabels.countSites(sites.stream()) < sites.size();
+  }
+
   /** Returns whether the head or the reference, which learners follow, is up. */
   public boolean hasLiveFirstMember() {
     return getRegisteredMembers().stream()
@@ -268,6 +289,11 @@ public record ChainView(
   public boolean hasLessToCopy(ReplicaView candidate, ReplicaView other) {
     long otherBytes = estimateBytesToCopy(other);
     return otherBytes - estimateBytesToCopy(candidate) > Math.max(MIN_SAVED_BYTES, otherBytes / 32);
+  }
+
+  /** Returns whether it lacks at most half of the log, or an amount that takes a few seconds. */
+  boolean isShortCopy(ReplicaView replica) {
+    return estimateBytesToCopy(replica) <= Math.max(getLogBytes() / 2, 256L << 20);
   }
 
   public long estimateBytesToCopy(ReplicaView replica) {

@@ -186,7 +186,14 @@ final class CopyPlanner {
                     && !holder.node().node().draining())
         .filter(holder -> holder.node().poll() == null || view.hasLessToCopy(holder, replica))
         .filter(
-            holder -> Math.max(waitedMs, holder.durations().listingMs()) < computeWaitMs(holder));
+            holder ->
+                Math.max(waitedMs, holder.durations().listingMs()) < computeWaitMs(holder)
+                    || (holder.isAwaitedWithSite() && !lacksSiteWithCopy()));
+  }
+
+  private boolean lacksSiteWithCopy() {
+    return view.getRegisteredMembers().stream().allMatch(member -> member.node().poll() != null)
+        && view.countMissingSites(view.listCompleteMembers()) > 0;
   }
 
   private long computeWaitMs(ReplicaView holder) {

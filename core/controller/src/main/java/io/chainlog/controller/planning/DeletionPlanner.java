@@ -34,6 +34,15 @@ final class DeletionPlanner {
             .anyMatch(identity -> identity.nodeId().equals(holder.getId()));
   }
 
+  private static long getDelayMs(ChainView view, ReplicaView holder) {
+    if (holder.node().node().draining()) {
+      return Timeouts.BALANCE_MS;
+    }
+    return view.wouldAddSite(holder) && holder.canReturn() && view.isShortCopy(holder)
+        ? Timeouts.RETURNED_HOLDER_DELETION_MS
+        : Timeouts.DELETION_MS;
+  }
+
   private static @Nullable DeletionOrder planDeletion(ChainView view, ReplicaView holder) {
     ReplicaReport report = holder.report();
     DeletionOrder present = view.getChain().repairs().findDeletion(holder.getIdentity());
@@ -48,8 +57,7 @@ final class DeletionPlanner {
       return null;
     }
     NodeView node = holder.node();
-    long delayMs = node.node().draining() ? Timeouts.BALANCE_MS : Timeouts.DELETION_MS;
-    if (Math.min(holder.durations().listingMs(), node.uptimeMs()) >= delayMs
+    if (Math.min(holder.durations().listingMs(), node.uptimeMs()) >= getDelayMs(view, holder)
         && view.log().move() == null
         && view.isFullyReplicated()) {
       long endOffset = Math.max(report.durablePosition().offset(), report.commitOffset());

@@ -266,22 +266,34 @@ final class LearnerPlanner {
     return placement.getSpace().fitsCopy(view, replica);
   }
 
-  /** Returns whether more members are missing than will return from maintenance. */
+  /** Returns whether more members are missing than will return from maintenance or with a site. */
   private boolean hasUnreservedVacancy(List<ReplicaView> learners) {
     long reservedCount =
         view.replicas().values().stream()
-            .filter(holder -> holder.node().isInMaintenanceFor(view.getChain().logId()))
-            .filter(holder -> !holder.node().node().draining())
-            .filter(
-                holder ->
-                    health.getRetainedMembers().stream()
-                        .noneMatch(member -> member.getId().equals(holder.getId())))
-            .count();
+                .filter(holder -> holder.node().isInMaintenanceFor(view.getChain().logId()))
+                .filter(holder -> !holder.node().node().draining())
+                .filter(
+                    holder ->
+                        health.getRetainedMembers().stream()
+                            .noneMatch(member -> member.getId().equals(holder.getId())))
+                .count()
+            + countVacanciesOfSiteOutage();
     long otherLearnerCount =
         learners.stream()
             .filter(learner -> !learner.node().isInMaintenance() && !view.isStalledLearner(learner))
+            .filter(learner -> !learner.isAwaitedWithSite())
             .count();
     return reservedCount == 0 || health.countMissingMembers() > reservedCount + otherLearnerCount;
+  }
+
+  /** The position of a log's second copy is never kept vacant. */
+  private long countVacanciesOfSiteOutage() {
+    return Math.clamp(
+        view.topic().chainLength() - Math.max(2, health.countWritableMembers()),
+        0,
+        view.listAwaitedHolders().stream()
+            .filter(holder -> !holder.node().isInMaintenance())
+            .count());
   }
 
   private boolean acceptsPlannedCopy(NodeView node) {

@@ -44,6 +44,7 @@ public final class Placement {
   private @Nullable NodeLoads loads;
   private @Nullable SpaceLedger space;
   private @Nullable Double meanHeadCount;
+  private @Nullable SiteLoads siteLoads;
   private int rankedNodeCount;
 
   public Placement(
@@ -67,6 +68,13 @@ public final class Placement {
       loads = loadSupplier.get();
     }
     return loads;
+  }
+
+  SiteLoads getSiteLoads() {
+    if (siteLoads == null) {
+      siteLoads = new SiteLoads(getNodes(), getLoads());
+    }
+    return siteLoads;
   }
 
   public SpaceLedger getSpace() {
@@ -108,6 +116,7 @@ public final class Placement {
       members.add(member);
       counts.addReplicas(member.getId(), 1);
     }
+    getSiteLoads().addHead(members.getFirst());
     counts.addHeads(members.getFirst().getId(), 1);
     return members.stream().map(NodeView::getIdentity).toList();
   }
@@ -126,6 +135,7 @@ public final class Placement {
         computeDomainCost(node, members),
         node.isSlow() ? 1 : 0,
         members.isEmpty() ? headCount : 0,
+        members.isEmpty() ? getSiteLoads().countHeads(node) : 0,
         getLoads().countReplicas(node.getId()),
         // A node that is owed a head will get that replica too.
         -headCount,
@@ -201,6 +211,9 @@ public final class Placement {
   public void recordEpoch(LogRecord previous, LogRecord next) {
     getLoads().addHead(previous, -1);
     getLoads().addHead(next, 1);
+    if (!previous.chain().members().equals(next.chain().members())) {
+      siteLoads = null;
+    }
   }
 
   /**

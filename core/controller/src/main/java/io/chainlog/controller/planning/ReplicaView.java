@@ -56,6 +56,20 @@ public record ReplicaView(
     return discarded || (report != null && report.status() == ReplicaReport.Status.DIVERGED);
   }
 
+  /** Returns whether its site's outage explains its absence, and it can resume its role. */
+  public boolean isAwaitedWithSite() {
+    return node.health().awaitedWithSite() && canReturn();
+  }
+
+  /** Returns whether nothing shows that it has lost its replica, or must not be a member again. */
+  boolean canReturn() {
+    return !node.isLost()
+        && !node.node().draining()
+        && !node.isDiskFull()
+        && !isDiverged()
+        && (report != null || node.poll() == null);
+  }
+
   /** Returns whether it can admit new appends alone. Retries may need another holder. */
   public boolean canBeHead() {
     return report != null && report.hasHighestRequestIds();

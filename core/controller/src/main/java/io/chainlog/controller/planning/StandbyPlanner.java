@@ -54,7 +54,11 @@ public final class StandbyPlanner {
             .sorted(Comparator.comparingLong(StandbyPlanner::getAppendRate).reversed())
             .toList();
     views.forEach(planner::assignStandby);
-    views.reversed().forEach(planner::releaseStandby);
+    // The spares of a site that is down return with it.
+    if (placement.getNodes().stream()
+        .noneMatch(node -> node.health().awaitedWithSite() && !node.isLive() && !node.isLost())) {
+      views.reversed().forEach(planner::releaseStandby);
+    }
     return planner.changes;
   }
 
@@ -90,6 +94,7 @@ public final class StandbyPlanner {
     ReplicaView standby = chooseNode(view);
     if (standby != null) {
       idleNodeIds.remove(standby.getId());
+      placement.getSiteLoads().addCopy(standby.node());
       uncoveredLogCount -= coveredCount;
       setLearners(view, List.of(standby));
     }
@@ -112,6 +117,7 @@ public final class StandbyPlanner {
         view.replicas().values().stream()
             .filter(holder -> !view.isMember(holder) && !holder.isDiverged())
             .filter(holder -> !view.getChain().learners().contains(holder.getIdentity()))
+            .sorted(Comparator.comparingLong(view::estimateBytesToCopy))
             .toList();
     for (ReplicaView holder : formerMembers) {
       if (holder.report() != null && isCandidate(view, holder)) {
@@ -125,7 +131,8 @@ public final class StandbyPlanner {
                 node ->
                     (!node.isUsable() || node.health().inBackoff())
                         && !node.isLost()
-                        && node.timeSinceLastPollMs() < REPLACEMENT_DELAY_MS);
+                        && (node.timeSinceLastPollMs() < REPLACEMENT_DELAY_MS
+                            || node.health().awaitedWithSite()));
     if (awaitsFormerMember || getAppendRate(view) == 0) {
       return null;
     }
@@ -134,7 +141,8 @@ public final class StandbyPlanner {
         view.getRegisteredMembers().stream().map(ReplicaView::node).toList(),
         placement
             .listCandidates(view)
-            .filter(spare -> isCandidate(view, spare) && !spare.node().isSlow()));
+            .filter(spare -> isCandidate(view, spare) && !spare.node().isSlow())
+            .filter(spare -> placement.getSiteLoads().acceptsPlannedCopy(view, spare)));
   }
 
   private boolean isCandidate(ChainView view, ReplicaView replica) {

@@ -32,6 +32,7 @@ public final class ClusterObserver {
   private final Map<Integer, LogTimers> logTimers = new HashMap<>();
 
   private final NodeLoads loads;
+  private final SiteOutages siteOutages;
   private NodeHealthIndex healthIndex = new NodeHealthIndex(List.of());
 
   private boolean correlatedPollTimeout;
@@ -42,6 +43,8 @@ public final class ClusterObserver {
     this.published = published;
     this.registry = registry;
     loads = new NodeLoads(state.getLogs());
+    siteOutages = new SiteOutages(state, registry);
+    siteOutages.updateSites(nowMs);
 
     state.getLogs().forEach(log -> logTimers.put(log.chain().logId(), new LogTimers(log, nowMs)));
   }
@@ -73,6 +76,11 @@ public final class ClusterObserver {
                 .map(NodeSession::getPoll)
                 .toList());
     detectSilence(nowMs, affectedLogs);
+    siteOutages.updateSites(nowMs);
+  }
+
+  public SiteOutages getSiteOutages() {
+    return siteOutages;
   }
 
   /** Checks whether a third of the nodes have recently stopped polling. */
@@ -124,7 +132,7 @@ public final class ClusterObserver {
         session != null && session.isDisconnected(),
         registry.measureTimeSinceLastPollMs(session, nowMs),
         session == null ? 0 : nowMs - session.getLiveSinceMs(),
-        healthIndex.getHealth(nodeId),
+        healthIndex.getHealth(nodeId, siteOutages.isAwaited(node, nowMs)),
         published.isTimePending());
   }
 

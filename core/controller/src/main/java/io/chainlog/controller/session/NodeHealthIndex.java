@@ -44,9 +44,12 @@ final class NodeHealthIndex {
     unfitHeadIds = countReports(report -> report.suspicion().unfitAsHead()).keySet();
   }
 
-  NodeHealth getHealth(String nodeId) {
+  NodeHealth getHealth(String nodeId, boolean isAwaitedWithSite) {
     return new NodeHealth(
-        backoffIds.contains(nodeId), slowIds.contains(nodeId), unfitHeadIds.contains(nodeId));
+        backoffIds.contains(nodeId),
+        slowIds.contains(nodeId),
+        unfitHeadIds.contains(nodeId),
+        isAwaitedWithSite);
   }
 
   /**

@@ -1,25 +1,37 @@
 package io.chainlog.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster-wide values of the table. {@code clusterId} is 0 until the first leader sets it.
  *
  * @param addressesByControllerId the last poll address of each present or former controller
+ * @param siteOutageWaitMs null until an operator sets it
  */
 public record ClusterSettings(
     long clusterId,
     List<String> controllerAddresses,
     long copyLimitBytesPerSecond,
     RestoreRecord restore,
-    @JsonProperty(defaultValue = "{}") Map<String, String> addressesByControllerId) {
+    @JsonProperty(defaultValue = "{}") Map<String, String> addressesByControllerId,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable Long siteOutageWaitMs) {
+  private static final long DEFAULT_SITE_OUTAGE_WAIT_MS = 3_600_000;
+
   public ClusterSettings withRestore(RestoreRecord value) {
     return new ClusterSettings(
-        clusterId, controllerAddresses, copyLimitBytesPerSecond, value, addressesByControllerId);
+        clusterId,
+        controllerAddresses,
+        copyLimitBytesPerSecond,
+        value,
+        addressesByControllerId,
+        siteOutageWaitMs);
   }
 
   public ClusterSettings withControllers(long id, List<ControllerStatus> controllers) {
@@ -30,11 +42,32 @@ public record ClusterSettings(
         controllers.stream().map(ControllerStatus::address).toList(),
         copyLimitBytesPerSecond,
         restore,
-        addressesById);
+        addressesById,
+        siteOutageWaitMs);
   }
 
   public ClusterSettings withClusterId(long id) {
     return new ClusterSettings(
-        id, controllerAddresses, copyLimitBytesPerSecond, restore, addressesByControllerId);
+        id,
+        controllerAddresses,
+        copyLimitBytesPerSecond,
+        restore,
+        addressesByControllerId,
+        siteOutageWaitMs);
+  }
+
+  /** Returns for how long the replicas in a site that is down are not replaced. */
+  public long getSiteOutageWaitMs() {
+    return siteOutageWaitMs == null ? DEFAULT_SITE_OUTAGE_WAIT_MS : siteOutageWaitMs;
+  }
+
+  public ClusterSettings withSiteOutageWaitMs(long value) {
+    return new ClusterSettings(
+        clusterId,
+        controllerAddresses,
+        copyLimitBytesPerSecond,
+        restore,
+        addressesByControllerId,
+        value);
   }
 }

@@ -51,7 +51,7 @@ public final class ClusterState {
   private @Nullable Versioned<Catalog> catalog;
 
   private ClusterSettings settings =
-      new ClusterSettings(0, List.of(), 0, RestoreRecord.NONE, Map.of());
+      new ClusterSettings(0, List.of(), 0, RestoreRecord.NONE, Map.of(), null);
 
   /** The table version at which the {@link Catalog} last changed. */
   private long catalogVersion;

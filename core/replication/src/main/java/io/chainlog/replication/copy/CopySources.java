@@ -42,6 +42,9 @@ public final class CopySources {
 
   private static final int HEAD_COST = 8;
 
+  /** Multiplies the cost of a holder in another site, whose link all logs share. */
+  private static final int OTHER_SITE_FACTOR = 8;
+
   /**
    * A holder's last report.
    *
@@ -196,7 +199,13 @@ public final class CopySources {
     return failureTimesNanos.containsKey(holder);
   }
 
-  private static int getFetchCost(ChainConfiguration chain, NodeIdentity holder) {
+  private int getFetchCost(ChainConfiguration chain, NodeIdentity holder) {
+    boolean isSameSite =
+        table.getSite(holder.nodeId()).equals(table.getSite(messenger.getIdentity().nodeId()));
+    return (isSameSite ? 1 : OTHER_SITE_FACTOR) * getRoleCost(chain, holder);
+  }
+
+  private static int getRoleCost(ChainConfiguration chain, NodeIdentity holder) {
     return switch (chain.findMemberIndex(holder)) {
       case -1 -> 1;
       case 0 -> HEAD_COST;

@@ -115,6 +115,9 @@ public final class AdminJson {
           .formatted(
               object.get("topic").asString(), object.has("log") ? object.get("log") + "/" : "");
     }
+    if (object.has("site")) {
+      return "site/%s/".formatted(object.get("site").asString());
+    }
     if (!object.path("rack").asString("").isEmpty()) {
       return "rack/%s/".formatted(object.get("rack").asString());
     }

@@ -195,6 +195,22 @@ public sealed interface AdminRequest {
   /** Reverts {@link DrainNode}. */
   record UndrainNode(String node) implements AdminRequest {}
 
+  /** {@link DrainNode} for every node of a site. */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record DrainSite(String site, boolean preview) implements AdminRequest {}
+
+  /** Reverts {@link DrainSite}. */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record UndrainSite(String site) implements AdminRequest {}
+
+  /** {@link DeclareNodeLost} for every node of a site. None may be running. */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record DeclareSiteLost(String site, boolean preview) implements AdminRequest {}
+
+  /** Sets for how long the replicas in a site that is down are not replaced. */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record SetSiteOutageWait(long waitMs) implements AdminRequest {}
+
   /** Refuses the node's data directory for good. No log may still depend on it. */
   record RemoveNode(String node, boolean preview) implements AdminRequest {}
 
@@ -256,7 +272,8 @@ public sealed interface AdminRequest {
   record AdoptNodeState(List<String> trustedNodes, boolean preview) implements AdminRequest {}
 
   /**
-   * Replaces one member of the Raft group. The controller server executes it.
+   * Replaces one member of the Raft group, or with an empty {@code oldId} adds one. The controller
+   * server executes it.
    *
    * @param raftAddress the new controller's address for other controllers
    * @param pollAddress the new controller's address for nodes

@@ -26,7 +26,8 @@ public record ClusterStatus(
     List<Reconfiguration> changes,
     Counters counters,
     List<String> warnings,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) List<ArchiveStatus> archives) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) List<ArchiveStatus> archives,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) List<SiteStatus> sites) {
 
   /**
    * Totals.

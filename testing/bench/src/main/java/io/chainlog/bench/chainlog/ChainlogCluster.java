@@ -56,6 +56,7 @@ final class ChainlogCluster implements TargetCluster {
                         new ChainlogProcess(
                             process,
                             localCluster.getControllers().contains(process),
+                            localCluster.getSite(process),
                             endpoint.settings().get(ChainlogDriver.CA_FILE)))
                 .toList();
     this.setupClient =

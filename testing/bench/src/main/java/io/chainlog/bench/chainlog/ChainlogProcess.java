@@ -18,7 +18,8 @@ import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
 /** A process of the launcher as a target of faults. */
-record ChainlogProcess(LocalProcess process, boolean isController, @Nullable String caFile)
+record ChainlogProcess(
+    LocalProcess process, boolean isController, String getSite, @Nullable String caFile)
     implements TargetProcess {
   private static final int READY_TIMEOUT_MS = 1000;
 

@@ -89,6 +89,7 @@ public final class ChainlogSystem implements TargetSystem {
             .setControllerCount(size.controllers())
             .setLogCount(size.logs())
             .setChainLength(size.chainLength())
+            .setSites(size.sites())
             .setSecure(size.tls());
     if (!size.standbys()) {
       options.putControllerSetting("no-standbys", "true");

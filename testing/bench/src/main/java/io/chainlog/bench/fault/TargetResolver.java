@@ -93,7 +93,16 @@ final class TargetResolver {
             : controllers.subList(0, (int) majorityCount);
       }
       case CONTROLLER_ALL -> listControllers();
+      case SITE -> listSite(target.getSite());
+      case SITE_OF_LEADER ->
+          findProcesses(List.of(state.leaderId())).stream()
+              .flatMap(leader -> listSite(leader.getSite()).stream())
+              .toList();
     };
+  }
+
+  private List<TargetProcess> listSite(String site) {
+    return processes.stream().filter(process -> process.getSite().equals(site)).toList();
   }
 
   /** The leader comes first. */

@@ -9,6 +9,11 @@ public interface TargetProcess {
 
   boolean isController();
 
+  /** Returns the site label, or an empty string. */
+  default String getSite() {
+    return "";
+  }
+
   Optional<Long> findPid();
 
   /** Returns false while a restarted process is still catching up with its peers. */

@@ -57,7 +57,7 @@ public record Fault(
 
   /** Returns whether a target may resolve to a controller or, with false, to a node. */
   public boolean maySelect(boolean controllers) {
-    return targets.stream().anyMatch(target -> target.selectsControllers() == controllers);
+    return targets.stream().anyMatch(target -> target.maySelect(controllers));
   }
 
   /** Returns the targets as the workload file writes them, separated by commas. */

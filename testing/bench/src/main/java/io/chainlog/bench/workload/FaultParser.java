@@ -81,12 +81,24 @@ final class FaultParser {
       fields.require(
           "target",
           target != null,
-          ("head|middle|tail|syncing|chain:L with L hottest, random or 0 to %d, node:random|all or"
-                  + " controller:leader|follower|majority|all")
+          ("head|middle|tail|syncing|chain:L with L hottest, random or 0 to %d, node:random|all,"
+                  + " controller:leader|follower|majority|all or site:NAME|leader")
               .formatted(cluster.logs() - 1));
-      targets.add(Objects.requireNonNull(target));
+      fields.require(
+          "target",
+          isKnownSite(Objects.requireNonNull(target)),
+          "a site of cluster.sites " + cluster.sites());
+      targets.add(target);
     }
     return List.copyOf(targets);
+  }
+
+  private boolean isKnownSite(FaultTarget target) {
+    return switch (target.kind()) {
+      case SITE -> cluster.sites().contains(target.getSite());
+      case SITE_OF_LEADER -> !cluster.sites().isEmpty();
+      default -> true;
+    };
   }
 
   private List<Fault> readRandomFaults(JsonFields fields, long seed) {

@@ -18,6 +18,8 @@ public record FaultTarget(String text, Kind kind, int log) {
   private static final Pattern PROCESS_SELECTOR =
       Pattern.compile("node:(random|all)|controller:(leader|follower|majority|all)");
 
+  private static final String SITE_PREFIX = "site:";
+
   public enum Kind {
     HEAD,
     MIDDLE,
@@ -29,11 +31,16 @@ public record FaultTarget(String text, Kind kind, int log) {
     CONTROLLER_LEADER,
     CONTROLLER_FOLLOWER,
     CONTROLLER_MAJORITY,
-    CONTROLLER_ALL
+    CONTROLLER_ALL,
+    SITE,
+    SITE_OF_LEADER
   }
 
   /** Returns null unless {@code text} is a selector for a cluster with {@code logCount} logs. */
   public static @Nullable FaultTarget parseTarget(String text, int logCount) {
+    if (text.startsWith(SITE_PREFIX)) {
+      return new FaultTarget(text, text.equals("site:leader") ? Kind.SITE_OF_LEADER : Kind.SITE, 0);
+    }
     if (PROCESS_SELECTOR.matcher(text).matches()) {
       return new FaultTarget(text, parseKind(text.replace(':', '_')), 0);
     }
@@ -50,8 +57,13 @@ public record FaultTarget(String text, Kind kind, int log) {
     return log < logCount ? new FaultTarget(text, parseKind(matcher.group(1)), log) : null;
   }
 
-  boolean selectsControllers() {
-    return text.startsWith("controller:");
+  /** Returns the label in a selector of kind {@code SITE}. */
+  public String getSite() {
+    return text.substring(SITE_PREFIX.length());
+  }
+
+  boolean maySelect(boolean controllers) {
+    return text.startsWith(SITE_PREFIX) || text.startsWith("controller:") == controllers;
   }
 
   private static Kind parseKind(String name) {

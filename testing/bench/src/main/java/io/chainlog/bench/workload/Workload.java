@@ -32,7 +32,13 @@ public record Workload(
   private static final int MAX_HEADER_BYTES = 128;
 
   public record ClusterSize(
-      int nodes, int controllers, int logs, int chainLength, boolean tls, boolean standbys) {}
+      int nodes,
+      int controllers,
+      int logs,
+      int chainLength,
+      boolean tls,
+      boolean standbys,
+      List<String> sites) {}
 
   /** Payload bytes stored before the first phase, in entries of {@code entryBytes}. */
   public record Preload(long hottestBytes, long eachBytes, int entryBytes) {

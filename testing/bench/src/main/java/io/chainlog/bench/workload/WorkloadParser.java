@@ -138,7 +138,8 @@ public final class WorkloadParser {
         fields.getInt("logs", 64, 1, MAX_LOGS),
         fields.getInt("chain_length", 3, 1, nodes),
         fields.getBoolean("tls", false),
-        fields.getBoolean("standbys", true));
+        fields.getBoolean("standbys", true),
+        fields.getStrings("sites", List.of()));
   }
 
   private static Preload readPreload(JsonFields fields) {

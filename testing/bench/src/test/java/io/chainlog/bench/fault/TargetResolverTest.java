@@ -42,7 +42,9 @@ class TargetResolverTest {
     "head:1, ''",
     "middle:1, ''",
     "tail:0 syncing:1, ''",
-    "chain:0 node:random, ''"
+    "chain:0 node:random, ''",
+    "site:s1, c1 n1",
+    "site:s7, ''"
   })
   void resolvesSelectorsToRunningProcesses(String selectors, String expectedIds) {
     List<TargetProcess> processes = createProcesses("c0 c1 c2 n0 n1 n2 spare dead");
@@ -71,6 +73,11 @@ class TargetResolverTest {
   }
 
   private record NamedProcess(String getId) implements TargetProcess {
+    @Override
+    public String getSite() {
+      return "s" + getId.charAt(getId.length() - 1);
+    }
+
     @Override
     public boolean isController() {
       return getId.startsWith("c");

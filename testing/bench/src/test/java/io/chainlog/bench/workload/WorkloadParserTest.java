@@ -20,7 +20,8 @@ class WorkloadParserTest {
   void usesDocumentedDefaultsForOmittedKeys() {
     Workload workload = WorkloadParser.parseWorkload("{}");
 
-    assertThat(workload.cluster()).isEqualTo(new Workload.ClusterSize(6, 3, 64, 3, false, true));
+    assertThat(workload.cluster())
+        .isEqualTo(new Workload.ClusterSize(6, 3, 64, 3, false, true, List.of()));
     assertThat(workload.clients())
         .isEqualTo(new Workload.Clients(1000, 1, 0, Workload.RequestIdOrder.SEQUENTIAL, 0, 0));
     assertThat(workload.readers()).isEqualTo(new Workload.Readers(3, 0, 0, 100, 100));

@@ -11,6 +11,7 @@ import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.cluster.admin.SiteStatus;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -24,6 +25,10 @@ final class StatusText {
   static List<String> formatStatus(ClusterStatus status) {
     List<String> lines = new ArrayList<>(formatControllers(status.controllers()));
     lines.add("");
+    if (!status.sites().isEmpty()) {
+      lines.addAll(formatSites(status.sites()));
+      lines.add("");
+    }
     lines.addAll(formatNodes(status.nodes()));
     lines.add("");
     lines.addAll(formatLogs(status.logs()));
@@ -107,12 +112,25 @@ final class StatusText {
   }
 
   private static List<String> formatControllers(List<ControllerStatus> controllers) {
-    var table = new TextTable("CONTROLLER", "ADDRESS", "ROLE");
+    var table = new TextTable("CONTROLLER", "ADDRESS", "ROLE", "SITE");
     for (ControllerStatus controller : controllers) {
       table.addRow(
           controller.id(),
           controller.address(),
-          controller.leader() ? "leader" : controller.up() ? "follower" : "down");
+          controller.leader() ? "leader" : controller.up() ? "follower" : "down",
+          controller.site());
+    }
+    return table.formatLines();
+  }
+
+  private static List<String> formatSites(List<SiteStatus> sites) {
+    var table = new TextTable("SITE", "STATE", "NODES UP", "HEADS");
+    for (SiteStatus site : sites) {
+      table.addRow(
+          site.name(),
+          site.down() ? "DOWN" : "UP",
+          site.upNodeCount() + " of " + site.nodeCount(),
+          site.headCount());
     }
     return table.formatLines();
   }

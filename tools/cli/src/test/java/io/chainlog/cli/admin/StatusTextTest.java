@@ -28,6 +28,7 @@ class StatusTextTest {
             List.of(),
             new ClusterStatus.Counters(0, 0, 0, 0, 0),
             List.of(),
+            List.of(),
             List.of());
 
     assertThat(StatusText.formatStatus(status))
@@ -92,6 +93,7 @@ class StatusTextTest {
             List.of(log),
             List.of(),
             new ClusterStatus.Counters(0, 0, 0, 0, 0),
+            List.of(),
             List.of(),
             List.of());
 
