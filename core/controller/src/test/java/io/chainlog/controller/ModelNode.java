@@ -349,6 +349,7 @@ final class ModelNode implements PollConnection {
         severity,
         cluster.getNode(peer.nodeId()).slowness,
         false,
+        0,
         0);
   }
 

@@ -10,6 +10,8 @@ package io.chainlog.cluster;
  * @param recentSeverity the highest severity, up to {@code STALLED}, whose probation has not ended
  * @param unfitAsHead whether the reporter recently took over from the suspect as head, because it
  *     was slow or its clients were late
+ * @param transferBytesPerSecond the rate of the last transfer from the suspect that delayed probes,
+ *     or 0 if none did recently
  */
 public record Suspicion(
     NodeIdentity suspect,
@@ -19,7 +21,8 @@ public record Suspicion(
     Severity recentSeverity,
     Slowness slowness,
     boolean unfitAsHead,
-    int meanDelayMs) {
+    int meanDelayMs,
+    long transferBytesPerSecond) {
 
   /** A busy head is removed at a delay within {@code STALLED}, so that is reported in steps. */
   private static final int DELAY_STEP_MS = 10;
@@ -69,7 +72,7 @@ public record Suspicion(
   /** Returns the suspicion of a peer without a history. */
   public static Suspicion createSuspicion(NodeIdentity suspect, Severity severity, Reason reason) {
     Severity recentSeverity = severity == Severity.FAILED ? Severity.STALLED : severity;
-    return new Suspicion(suspect, severity, reason, 0, recentSeverity, Slowness.NONE, false, 0);
+    return new Suspicion(suspect, severity, reason, 0, recentSeverity, Slowness.NONE, false, 0, 0);
   }
 
   /** Returns whether the suspect is delayed now, and not only on probation. */

@@ -113,12 +113,18 @@ public final class FailureDetector {
 
   /** Of the two ends of a broken link, it returns the one that costs less to lose. */
   private @Nullable ReplicaView findCulprit(SuspicionGraph graph) {
+    if (remaining.stream().noneMatch(graph::isImplicated)) {
+      return null;
+    }
+    var slowLinks = new SlowLinks(view);
     return remaining.stream()
         .filter(graph::isImplicated)
         .max(
             Comparator.comparing(graph::isSilentSuspect)
                 .thenComparingLong(graph::countConflicts)
+                .thenComparingLong(slowLinks::countLinks)
                 .thenComparing(member -> !view.isHead(member))
+                .thenComparing(slowLinks::isSender)
                 .thenComparing(member -> !view.isServing(member))
                 .thenComparingInt(member -> view.getChain().findMemberIndex(member.getIdentity())))
         .orElse(null);

@@ -26,6 +26,9 @@ final class IncomingTransfer {
   private static final long TOLERATED_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long MAX_BUSY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  /** Outlasts the removal of one end of the link, and the next link's tolerance. */
+  private static final long SLOW_RATE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** A removed member must not get the same tolerance each time that it returns. */
   private final Probation overloadProbation = new Probation(PeerHistory.LOAD_POLICY);
 
@@ -43,6 +46,8 @@ final class IncomingTransfer {
 
   private long sampleBytes;
   private long sampleNanos;
+  private long slowBytesPerSecond;
+  private long slowRateEndNanos;
   private long nextNoticeNanos;
   private long nextBroadcastNanos;
 
@@ -68,9 +73,18 @@ final class IncomingTransfer {
     frameBytes = Math.max(pendingFrameBytes, nextPendingFrameBytes);
     pendingFrameBytes = nextPendingFrameBytes;
     lastReadNanos = nowNanos;
+    if (busyNanos >= LARGE_FRAME_GRACE_NANOS) {
+      slowBytesPerSecond = getBytesPerSecond();
+      slowRateEndNanos = nowNanos + SLOW_RATE_LIFETIME_NANOS;
+    }
     if (busyNanos >= TOLERATED_NANOS && delaysProbes()) {
       overloadProbation.recordFault(nowNanos);
     }
+  }
+
+  /** Returns the rate of the last transfer that kept the link busy, or 0 if none did recently. */
+  long getSlowBytesPerSecond(long nowNanos) {
+    return nowNanos < slowRateEndNanos ? slowBytesPerSecond : 0;
   }
 
   /** Returns whether the transfer is slow or large enough to make probes late. */

@@ -125,7 +125,8 @@ final class MonitoredPeer {
             history.getRecentSeverity(nowNanos),
             history.getSlowness(nowNanos),
             history.isUnfitAsHead(nowNanos),
-            convertToMillis(history.getMeanDelayNanos())));
+            convertToMillis(history.getMeanDelayNanos()),
+            session.getIncomingTransfer().getSlowBytesPerSecond(runningNanos)));
   }
 
   private boolean replaceSuspicion(Suspicion next) {
@@ -133,7 +134,8 @@ final class MonitoredPeer {
     boolean isEmpty =
         next.recentSeverity() == Severity.NONE
             && next.slowness() == Slowness.NONE
-            && !next.unfitAsHead();
+            && !next.unfitAsHead()
+            && next.transferBytesPerSecond() == 0;
     suspicion = isEmpty ? null : next;
     return previous == null ? !isEmpty : !next.hasSameVerdict(previous);
   }

@@ -112,38 +112,47 @@ class SlowLinkScenarioTest extends LoadScenario {
 
   @RepeatedTest(LOAD_SEED_COUNT)
   void removesSlowMemberAfterABurstHasSaturatedAllLinks() {
-    SimulatedNode slowMember = limitSecondMemberAfterBurst();
+    SimulatedNode slowMember = limitSecondMemberAfterBurst(Network::setBandwidth);
 
     assertThat(runBulkLoad(100_000)).as("removed members").contains(slowMember);
   }
 
-  /** One test covers all seeds, because only some of them fail. */
-  @RepeatedTest(1)
-  @ExpectedFailure(bug = "slow-uplink", message = "commits of 100 appends")
+  @RepeatedTest(25)
   void recoversThroughputAfterUplinkOfMiddleBecomesSlow() {
-    for (int seed = 1; seed <= 25; seed++) {
-      loop = new EventLoop(seed, null);
-      limitSecondMemberAfterBurst();
-      runBulkLoad(100_000);
-      long commitOffset = log.getCommitOffset();
+    limitSecondMemberAfterBurst(Network::setBandwidth);
 
-      runBulkLoad(100_000);
-
-      assertThat(log.getCommitOffset() - commitOffset)
-          .as("commits of 100 appends, seed=%d", seed)
-          .isGreaterThan(70);
-    }
+    assertThroughputRecovers();
   }
 
-  private SimulatedNode limitSecondMemberAfterBurst() {
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void recoversThroughputAfterDownlinkOfMiddleBecomesSlow() {
+    limitSecondMemberAfterBurst(Network::setInboundBandwidth);
+
+    assertThroughputRecovers();
+  }
+
+  private void assertThroughputRecovers() {
+    runBulkLoad(100_000);
+    long commitOffset = log.getCommitOffset();
+
+    runBulkLoad(100_000);
+
+    assertThat(log.getCommitOffset() - commitOffset).as("commits of 100 appends").isGreaterThan(70);
+  }
+
+  private interface BandwidthSetter {
+    void setBandwidth(Network network, String machine, long bytesPerSecond);
+  }
+
+  private SimulatedNode limitSecondMemberAfterBurst(BandwidthSetter setter) {
     startChain(4);
     warmUp();
-    cluster.getNodes().forEach(node -> network.setBandwidth(node.getName(), 4_000_000));
+    cluster.getNodes().forEach(node -> setter.setBandwidth(network, node.getName(), 4_000_000));
     runBulkLoad(230_000);
     runFor(5_000);
     assertThat(getMembers()).hasSizeGreaterThan(2);
     SimulatedNode slowMember = getMembers().get(1);
-    network.setBandwidth(slowMember.getName(), 1_000_000);
+    setter.setBandwidth(network, slowMember.getName(), 1_000_000);
     return slowMember;
   }
 

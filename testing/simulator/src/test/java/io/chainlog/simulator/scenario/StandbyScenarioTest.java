@@ -122,7 +122,8 @@ class StandbyScenarioTest extends LoadScenario {
                   Suspicion.Severity.NONE,
                   Suspicion.Slowness.PRESENT,
                   false,
-                  20);
+                  20,
+                  0);
           return poll.node().identity().equals(suspect)
                   || (suspect.equals(tail) && loop.getNowNanos() < tailReportNanos)
               ? poll
