@@ -5,5 +5,5 @@
 - **Cause:** The decoder dropped its buffer.
 - **Fix:** The connection keeps its input until those requests have started.
 - **Test:** `KafkaProtocolIT.storesUnacknowledgedBatchesAfterTheProducerDisconnects`. Seen to fail without the fix.
-- **Rerun:** The script passes, with `--kafka-allow-non-idempotent` added for its producer.
+- **Rerun:** The script passed only with `--kafka-allow-non-idempotent`. Without it the records were [refused silently](../kafka-producer-safety.md#acks0), which `KafkaUnacknowledgedIT` now covers.
 - **Cost:** None known.

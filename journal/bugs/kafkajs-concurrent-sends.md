@@ -1,4 +1,4 @@
-# kafkajs-concurrent-sends: concurrent calls of kafkajs are reordered at a failover (open)
+# kafkajs-concurrent-sends: concurrent calls of kafkajs are reordered at a failover (refused)
 
 - **Found by:** Model testers, on real processes.
 - **Symptom:** After a leader's failure, concurrent `send` calls to one partition were stored in another order. If a call was stored in part, it and later ones failed with `NOT_ENOUGH_REPLICAS`.
@@ -7,4 +7,5 @@
 - **The failed calls:** If A was stored in some partitions, B reuses its sequences there and is refused, but is stored in the others. Each call then conflicts in some partition at every retry. Acknowledging it would lose records, and storing it under other ids would end its deduplication. The failure is reported, and no acknowledged record was missing.
 - **Repetition, by reading only:** If B still waits at the old leader, A retries at the new one with the sequence after B's. If A was stored, its retry then looks like a new, equal call.
 - **Considered:** One constant broker id for the single leader would give kafkajs one lock. The retries would still be in random order.
-- **Test:** `KafkaJsIT.keepsTheOrderOfConcurrentCallsDuringWhichALeaderFails` is expected to fail.
+- **Fix:** The gateway [refuses the producer](../kafka-producer-safety.md#kafkajs) unless it states that it awaits each call.
+- **Test:** `KafkaJsIT.refusesAProducerThatMayMakeConcurrentCalls`.

@@ -56,7 +56,6 @@ public final class MetadataApi {
     if (!view.isCurrent()
         && !isBootstrap
         && needsSingleLeader(exchange)
-        && request.allowAutoTopicCreation()
         && request.topics() == null) {
       return CompletableFuture.failedFuture(Errors.BROKER_NOT_AVAILABLE.exception());
     }

@@ -1,6 +1,7 @@
 package io.chainlog.kafka.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.TopicDescriptor;
@@ -10,6 +11,7 @@ import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.MemoryGate;
 import io.chainlog.kafka.server.Principal;
 import io.chainlog.kafka.server.Results;
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
@@ -18,10 +20,12 @@ import io.netty.util.AttributeKey;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -56,7 +60,11 @@ public final class ProduceApi {
   private static final AttributeKey<SequencedMap<StreamKey, ProducerStream>> STREAMS =
       AttributeKey.valueOf("producerStreams");
 
-  private record StreamKey(String userName, long producerId, long topicId, int partition) {}
+  private record StreamKey(String userName, long producerId, long topicId, int partition) {
+    StreamKey withPartition(int otherPartition) {
+      return new StreamKey(userName, producerId, topicId, otherPartition);
+    }
+  }
 
   private final ClusterAccess cluster;
   private final MemoryGate memory;
@@ -134,7 +142,8 @@ public final class ProduceApi {
         partition.records() instanceof MemoryRecords present ? present : MemoryRecords.EMPTY;
     var log = new LogName(topic, partition.index());
     CompletableFuture<Long> result =
-        requestBytes > MAX_REQUEST_ENTRY_BYTES && exchange.getProfile().repeatsWholeRequest()
+        requestBytes > MAX_REQUEST_ENTRY_BYTES
+                && (acks == 0 || exchange.getProfile().repeatsWholeRequest())
             ? deferBatch(exchange, log, records, acks)
             : Results.callAsync(() -> appendBatch(exchange, log, records, acks));
     earlierBatches = CompletableFuture.allOf(earlierBatches, result);
@@ -147,7 +156,8 @@ public final class ProduceApi {
             failure -> {
               Errors error = ProduceErrors.convertFailure(failure);
               if (acks == 0) {
-                // Such a producer learns of a failure only from a closed connection.
+                policy.logUnreportedFailure(log, failure);
+                // The closed connection makes the producer refresh its metadata.
                 throw error.exception();
               }
               if (error == Errors.DUPLICATE_SEQUENCE_NUMBER
@@ -165,7 +175,7 @@ public final class ProduceApi {
             });
   }
 
-  /** kafkajs would repeat the whole request after a refusal, and reach the limit each time. */
+  /** After a refusal, the client would send nothing again, or all and reach the limit each time. */
   private CompletableFuture<Long> deferBatch(
       KafkaExchange exchange, LogName log, MemoryRecords records, short acks) {
     MemoryRecords copy =
@@ -203,50 +213,90 @@ public final class ProduceApi {
     exchange.checkFirstMention(log);
     ProducedBatch batch = parseBatch(exchange.getChannel(), records);
     DefaultRecordBatch header = batch.getHeader();
-    policy.checkIdempotence(header.hasProducerId());
-
     var key =
         new StreamKey(principal.userName(), header.producerId(), topic.topicId(), log.index());
-    Map<StreamKey, ProducerStream> streams = getStreams(exchange.getChannel());
-    ProducerStream stream = streams.computeIfAbsent(key, _ -> createStream(exchange, key, log));
+    if (acks == 0 && !header.hasProducerId()) {
+      return appendUnacknowledgedBatch(exchange, topic, key, batch);
+    }
+    ProducePolicy.KeyChecker keyChecker =
+        policy.checkProducer(exchange, header, topic, log.index());
+    ProducerStream stream = getStream(exchange, topic, key);
     // Retryable refusals belong in here, because BatchOrder must see every batch that is retried.
     Supplier<byte[]> converter =
         () -> {
           exchange.checkLeadership(log);
           checkAvailability(exchange, log, acks);
-          byte[] entries =
-              batch.convertRecords(
-                  stream.getClientId().getBytes(UTF_8),
-                  recordKey -> policy.checkKey(topic, log.index(), recordKey),
-                  EntryGroups.MAX_BYTES);
-          requestBytes += records.sizeInBytes() + entries.length;
-          return entries;
+          checkRequestBytes();
+          return convertBatch(batch, stream, keyChecker);
         };
-    if (header.hasProducerId()) {
-      var fields =
-          new ProducerStream.BatchHeader(
-              header.producerEpoch(),
-              header.baseSequence(),
-              header.baseTimestamp(),
-              header.maxTimestamp());
-      return stream
-          .getOrder()
-          .submitBatch(header, isOldest -> stream.convertAndAppend(fields, converter, isOldest));
+    if (!header.hasProducerId()) {
+      return appendWithoutSequence(exchange.getChannel(), key, stream, converter.get());
     }
-    byte[] entries = converter.get();
-    // A failure leaves a gap in the sequences that the gateway chose, so it starts a new stream.
+    var fields =
+        new ProducerStream.BatchHeader(
+            header.producerEpoch(),
+            header.baseSequence(),
+            header.baseTimestamp(),
+            header.maxTimestamp());
     return stream
-        .appendBatch(
-            new ProducerStream.BatchHeader(
-                (short) 0,
-                stream.allocateSequences(header.countOrNull()),
-                header.baseTimestamp(),
-                header.maxTimestamp()),
-            entries,
-            /* isOldest= */ false)
+        .getOrder()
+        .submitBatch(header, isOldest -> stream.convertAndAppend(fields, converter, isOldest));
+  }
+
+  /**
+   * With {@code acks=0} a refusal would be a silent loss, so the gateway refuses only what it
+   * cannot store. Such a producer repeats no request that it has sent, any node relays its records,
+   * and each goes to its key's partition.
+   */
+  private CompletableFuture<Long> appendUnacknowledgedBatch(
+      KafkaExchange exchange, TopicDescriptor topic, StreamKey key, ProducedBatch batch) {
+    byte[] entries = convertBatch(batch, getStream(exchange, topic, key), _ -> {});
+    Map<Integer, List<Integer>> indexesByPartition =
+        EntryGroups.streamEntryIndexes(entries)
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    index ->
+                        policy.selectPartition(
+                            topic,
+                            key.partition(),
+                            EntryFormat.decodeExtension(entries, index).key())));
+    return Results.mapAll(
+            indexesByPartition.keySet(),
+            partition ->
+                Results.callAsync(
+                    () -> {
+                      checkAvailability(
+                          exchange, new LogName(topic.name(), partition), /* acks= */ (short) 0);
+                      StreamKey targetKey = key.withPartition(partition);
+                      ProducerStream stream = getStream(exchange, topic, targetKey);
+                      return appendWithoutSequence(
+                          exchange.getChannel(),
+                          targetKey,
+                          stream,
+                          stream.copyEntries(
+                              entries, requireNonNull(indexesByPartition.get(partition))));
+                    }))
+        .thenApply(List::getFirst);
+  }
+
+  private byte[] convertBatch(
+      ProducedBatch batch, ProducerStream stream, ProducePolicy.KeyChecker keyChecker) {
+    byte[] entries =
+        batch.convertRecords(
+            stream.getClientId().getBytes(UTF_8), keyChecker, EntryGroups.MAX_BYTES);
+    requestBytes += batch.getHeader().sizeInBytes() + entries.length;
+    return entries;
+  }
+
+  /** A failure leaves a gap in the sequences that the gateway chose, so it starts a new stream. */
+  private CompletableFuture<Long> appendWithoutSequence(
+      Channel channel, StreamKey key, ProducerStream stream, byte[] entries) {
+    return stream
+        .appendWithNextSequence(entries)
         .exceptionallyComposeAsync(
             failure -> {
-              streams.remove(key, stream);
+              getStreams(channel).remove(key, stream);
               return CompletableFuture.failedFuture(failure);
             },
             cluster.loop());
@@ -272,6 +322,9 @@ public final class ProduceApi {
               : Errors.NOT_ENOUGH_REPLICAS)
           .exception("log " + log + " has not committed earlier batches");
     }
+  }
+
+  private void checkRequestBytes() {
     if (requestBytes > MAX_REQUEST_ENTRY_BYTES) {
       throw Errors.NOT_ENOUGH_REPLICAS.exception(
           "the request's earlier batches have entryBytes=" + requestBytes);
@@ -286,6 +339,12 @@ public final class ProduceApi {
       forgetLastBatches(channel);
       throw e;
     }
+  }
+
+  private ProducerStream getStream(KafkaExchange exchange, TopicDescriptor topic, StreamKey key) {
+    return getStreams(exchange.getChannel())
+        .computeIfAbsent(
+            key, _ -> createStream(exchange, key, new LogName(topic.name(), key.partition())));
   }
 
   private ProducerStream createStream(KafkaExchange exchange, StreamKey key, LogName log) {

@@ -7,7 +7,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
@@ -56,7 +55,7 @@ final class ProducedBatch {
    *
    * @param keyChecker receives each record's key, and may refuse it
    */
-  byte[] convertRecords(byte[] clientId, Consumer<byte[]> keyChecker, int maxBytes) {
+  byte[] convertRecords(byte[] clientId, ProducePolicy.KeyChecker keyChecker, int maxBytes) {
     try {
       ByteBuffer input =
           Decompressor.decompressRecords(header.compressionType(), records, maxBytes);
@@ -110,11 +109,9 @@ final class ProducedBatch {
   }
 
   private static byte[] convertRecord(
-      DefaultRecord record, byte[] clientId, Consumer<byte[]> keyChecker) {
+      DefaultRecord record, byte[] clientId, ProducePolicy.KeyChecker keyChecker) {
     byte[] key = record.hasKey() ? copyBytes(record.key()) : null;
-    if (key != null) {
-      keyChecker.accept(key);
-    }
+    keyChecker.checkKey(key);
     List<Header> headers =
         record.headers().length == 0
             ? List.of()

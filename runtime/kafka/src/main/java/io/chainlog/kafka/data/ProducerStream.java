@@ -1,13 +1,19 @@
 package io.chainlog.kafka.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.protocol.EntryExtension;
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -70,10 +76,31 @@ final class ProducerStream {
     return order;
   }
 
-  int allocateSequences(int recordCount) {
-    int sequence = nextSequence;
-    nextSequence = (sequence + recordCount) & Integer.MAX_VALUE;
-    return sequence;
+  /** Returns the entries at {@code indexes} of {@code entries}, with this stream's client id. */
+  byte[] copyEntries(byte[] entries, List<Integer> indexes) {
+    byte[] clientIdBytes = clientId.getBytes(UTF_8);
+    var copy = new ByteArrayOutputStream();
+    for (int index : indexes) {
+      byte[] payload =
+          Arrays.copyOfRange(
+              entries,
+              EntryFormat.getPayloadIndex(entries, index),
+              EntryFormat.getPayloadLimit(entries, index));
+      copy.writeBytes(
+          EntryFormat.encodeEntry(
+              clientIdBytes, 0, payload, EntryFormat.decodeExtension(entries, index)));
+    }
+    return copy.toByteArray();
+  }
+
+  /** Appends the batch of a producer that has neither sequences nor epochs. */
+  CompletableFuture<Long> appendWithNextSequence(byte[] entries) {
+    var header =
+        new BatchHeader(
+            (short) 0, nextSequence, EntryExtension.NO_TIMESTAMP, EntryExtension.NO_TIMESTAMP);
+    nextSequence =
+        (nextSequence + (int) EntryGroups.streamEntryIndexes(entries).count()) & Integer.MAX_VALUE;
+    return appendBatch(header, entries, /* isOldest= */ false);
   }
 
   /** A renumbered batch can combine an invalid record with stored ones. */
@@ -96,7 +123,8 @@ final class ProducerStream {
    * Appends {@code entries} at consecutive offsets, and returns the first offset. With {@code
    * isOldest}, the batch may follow a gap in the sequences.
    */
-  CompletableFuture<Long> appendBatch(BatchHeader header, byte[] entries, boolean isOldest) {
+  private CompletableFuture<Long> appendBatch(
+      BatchHeader header, byte[] entries, boolean isOldest) {
     short epoch = header.epoch();
     if (highestRequestId == null
         || highestRequestId.isCompletedExceptionally()

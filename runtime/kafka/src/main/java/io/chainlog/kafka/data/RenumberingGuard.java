@@ -25,8 +25,8 @@ import org.apache.kafka.common.protocol.Errors;
  *
  * <p>Each refusal raises the epoch of all partitions, which could then refuse equal records in turn
  * for ever. Two rules end that. A renumbered record keeps its timestamp, so one with a later
- * timestamp is new. And after a refusal, such a record waits until the other partitions have had
- * theirs, because the next batch can start in the millisecond in which its batch ends.
+ * timestamp is new. And after a refusal, a record that could be equal to its successors waits until
+ * the other partitions have had their refusals, so that all resume in one epoch.
  */
 final class RenumberingGuard {
   /** An idempotent producer has at most this many batches of a partition without a response. */
@@ -136,6 +136,9 @@ final class RenumberingGuard {
     } else if (comparison.hasMatch() && refusedCount < comparison.recordCount()) {
       refusedCount += EntryGroups.streamEntryIndexes(entries).count();
     } else {
+      if (comparison.hasMatch()) {
+        checkBackoff();
+      }
       return;
     }
     backoffEndNanos = System.nanoTime() + REFUSAL_BACKOFF_NANOS;
@@ -148,15 +151,19 @@ final class RenumberingGuard {
     if (highestId != run.lastId() || firstTimestampMs <= run.maxTimestampMs()) {
       return compareBatches(highestId, entries, MAX_UNRESOLVED_BATCH_COUNT);
     }
+    checkBackoff();
+    return compareBatches(
+        SequenceNumbers.findPreviousId(run.firstId()),
+        entries,
+        MAX_UNRESOLVED_BATCH_COUNT - run.batchCount());
+  }
+
+  private void checkBackoff() {
     if (System.nanoTime() - backoffEndNanos < 0) {
       // librdkafka does not count the retries after this code.
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception(
           "the producer's epoch may still rise after a refusal");
     }
-    return compareBatches(
-        SequenceNumbers.findPreviousId(run.firstId()),
-        entries,
-        MAX_UNRESOLVED_BATCH_COUNT - run.batchCount());
   }
 
   /** Walks back from {@code lastId}. A stored batch holds one or more whole Kafka batches. */
