@@ -82,6 +82,7 @@ final class Leadership {
   private final AdminQueue adminQueue;
   private final RequestCounts requestCounts;
   private final StaleStateGuard guard;
+  private final MembershipPublisher publisher;
   private final DelayedActions delayedCalls = new DelayedActions();
 
   /** Null until the leadership has started. */
@@ -104,6 +105,7 @@ final class Leadership {
     this.state = state;
     this.requestCounts = requestCounts;
     guard = new StaleStateGuard(state);
+    publisher = new MembershipPublisher(state);
 
     published = new PublishedState(state.getTable(), scheduler::getMonotonicNanos);
     clock =
@@ -204,7 +206,7 @@ final class Leadership {
 
   /** No process registers during a halt, so the table's addresses may be those of an original. */
   private void replaceHaltedReconciler(long nowMs) {
-    reconciler = new Reconciler(state, published, environment.usesStandbys(), nowMs);
+    reconciler = new Reconciler(state, published, publisher, environment.usesStandbys(), nowMs);
     reconciler.getRegistry().expectColdStart();
   }
 
@@ -354,6 +356,7 @@ final class Leadership {
       } else if (!changes.isEmpty()) {
         replaceHaltedReconciler(nowMs);
       }
+      publisher.handleCommit(changes, nowMs);
       guard.handleCommit(environment.getRestoreId(), nowMs);
       followHalt(nowMs);
     }
@@ -400,7 +403,8 @@ final class Leadership {
   }
 
   private void becomeReady(long nowMs) {
-    reconciler = new Reconciler(state, published, environment.usesStandbys(), nowMs);
+    reconciler = new Reconciler(state, published, publisher, environment.usesStandbys(), nowMs);
+    publisher.startLeadership(nowMs);
     guard.startObservation(environment.getRestoreId(), nowMs);
     followHalt(nowMs);
     LOGGER.info("Leading with table version {}", state.getTableVersion());
@@ -463,6 +467,7 @@ final class Leadership {
         reconciler.postponeTrims(nowMs + TICK_MS);
       }
       isOperatorTurn |= reconciler.submitDecision(submitter, nowMs);
+      submitIfIdle(publisher.planChanges(nowMs), nowMs);
     }
     adminQueue.submitCalls(nowMs);
   }

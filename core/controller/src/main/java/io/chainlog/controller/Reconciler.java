@@ -2,6 +2,7 @@ package io.chainlog.controller;
 
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.admin.Adoption;
+import io.chainlog.controller.admin.TablePropagation;
 import io.chainlog.controller.planning.Balancer;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.LogPlanner;
@@ -53,6 +54,7 @@ final class Reconciler {
   private static final int MAX_LOGS_PER_DECISION = 256;
 
   private final ClusterState state;
+  private final MembershipPublisher publisher;
   private final boolean usesStandbys;
   private final NodeRegistry registry;
   private final ClusterObserver observer;
@@ -82,7 +84,13 @@ final class Reconciler {
   /** The counts that a failure leaves are temporary, and its clients are already reconnecting. */
   private long nextBalanceTimeMs;
 
-  Reconciler(ClusterState state, PublishedState published, boolean usesStandbys, long nowMs) {
+  Reconciler(
+      ClusterState state,
+      PublishedState published,
+      MembershipPublisher publisher,
+      boolean usesStandbys,
+      long nowMs) {
+    this.publisher = publisher;
     this.usesStandbys = usesStandbys;
     this.state = state;
     registry = new NodeRegistry(state, published, nowMs, changedLogs::add);
@@ -160,7 +168,11 @@ final class Reconciler {
   }
 
   private boolean submitChanges(
-      CommandSubmitter submitter, List<Change> changes, boolean recordsOffsets, long nowMs) {
+      CommandSubmitter submitter, List<Change> planned, boolean recordsOffsets, long nowMs) {
+    List<Change> changes =
+        planned.stream()
+            .filter(change -> !(change instanceof Change.PutLog put) || admitChange(put, nowMs))
+            .toList();
     if (changes.isEmpty() && !recordsOffsets) {
       return false;
     }
@@ -172,6 +184,18 @@ final class Reconciler {
     submitter.submitChanges(changes, List.copyOf(commitOffsets.values()), nowMs, _ -> {});
     commitOffsets.clear();
     return !changes.isEmpty();
+  }
+
+  private boolean admitChange(Change.PutLog change, long nowMs) {
+    return !isUnverified(change.log().chain().logId())
+        && publisher.requestSuccession(
+            change.log(),
+            () -> new TablePropagation(state, observer, nowMs).findSyncedVersion(),
+            nowMs);
+  }
+
+  private boolean isUnverified(int logId) {
+    return state.getSettings().restore().unverified().containsLog(logId);
   }
 
   /** Plans the removals of failed members. Other changes may depend on the placements in flight. */
@@ -233,7 +257,7 @@ final class Reconciler {
   /** The shortest chains get the first choice of spares. */
   private List<ChainView> viewShortestFirst(long nowMs) {
     return changedLogs.stream()
-        .filter(state::hasLog)
+        .filter(logId -> state.hasLog(logId) && !isUnverified(logId))
         .map(logId -> observer.viewChain(logId, nowMs))
         .collect(
             Collectors.groupingBy(ChainView::countLiveMembers, TreeMap::new, Collectors.toList()))

@@ -133,11 +133,11 @@ class RestoreTest {
     cluster.runFor(120_000);
     cluster.logCurrent = false;
     cluster.replaceLeader(snapshot);
-    List.of(head, middle, tail).forEach(ModelNode::startProcess);
+    List.of(head, middle).forEach(ModelNode::startProcess);
     cluster.runFor(5000);
     assertThat(cluster.getStatus().halt()).contains(spare.id).doesNotContain("adopt-node-state");
 
-    spare.startProcess();
+    List.of(tail, spare).forEach(ModelNode::startProcess);
     cluster.waitUntilWhole(10_000);
 
     assertThat(cluster.listTopics()).isNotEmpty().noneMatch(TopicDescriptor::hasActiveAgeLimit);
@@ -693,12 +693,12 @@ class RestoreTest {
   @Test
   void suspendsAgeLimitAfterLongHalt() {
     cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, 24_000, false));
-    spare.killProcess();
+    List.of(tail, spare).forEach(node -> node.paused = true);
     cluster.restartControllers(cluster.core.createSnapshot());
     cluster.runFor(25_000);
     head.replicas.get(0).retentionOffset = 1000;
 
-    spare.startProcess();
+    List.of(tail, spare).forEach(node -> node.paused = false);
     cluster.runFor(5000);
 
     assertThat(cluster.getStatus().halt()).isEmpty();
@@ -773,7 +773,8 @@ class RestoreTest {
     cluster.restartControllers(cluster.core.createSnapshot());
     List.of(head, middle, spare).forEach(ModelNode::startProcess);
     cluster.runFor(5000);
-    assertThat(cluster.getStatus().halt()).endsWith("chainlog node declare-lost " + tail.id);
+    assertThat(cluster.getLog().epoch()).isEqualTo(1);
+    assertThat(cluster.getLog().resolution()).contains("chainlog node declare-lost " + tail.id);
 
     cluster.sendAdmin(new AdminRequest.DeclareNodeLost(tail.id, false));
     cluster.waitUntilWhole(10_000);

@@ -14,6 +14,7 @@ import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.NodeRecord;
 import io.chainlog.controller.state.ReplicaMove;
+import io.chainlog.controller.state.UnverifiedState;
 import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +69,7 @@ public final class AdminPlanner {
               "a trim of topic '%s' would delete current checkpoints; the nodes compact it"
                   .formatted(trim.topic()));
       case AdminRequest.TrimCheckpoints(int log, long offset) -> {
-        ChainView view = viewLog(TopicNames.CHECKPOINTS, log);
+        ChainView view = viewVerifiedLog(TopicNames.CHECKPOINTS, log);
         // No current value lies below a lower offset either.
         long limit = ArchiveRules.findTrimLimit(state, view.log());
         yield LogOperations.trimLog(
@@ -77,7 +78,7 @@ public final class AdminPlanner {
             limit);
       }
       case AdminRequest.TrimLog trim -> {
-        ChainView view = viewLog(trim.topic(), trim.log());
+        ChainView view = viewVerifiedLog(trim.topic(), trim.log());
         yield LogOperations.trimLog(trim, view, ArchiveRules.findTrimLimit(state, view.log()));
       }
       case AdminRequest.SetArchive set ->
@@ -88,7 +89,7 @@ public final class AdminPlanner {
       case AdminRequest.ReportArchiveFailure report -> planArchiverRequest(report);
       case AdminRequest.AcceptDataLoss accept ->
           DataLossAcceptance.acceptDataLoss(
-              accept, viewLog(accept.topic(), accept.log()), placement);
+              accept, viewVerifiedLog(accept.topic(), accept.log()), placement);
       case AdminRequest.ResumeLog resume ->
           new DirectoryPreviews(state, resume, observer.viewNodes(nowMs))
               .guardOutcome(
@@ -103,7 +104,7 @@ public final class AdminPlanner {
                   baseRevision,
                   clusterTimeMs);
       case AdminRequest.DeleteReplica delete ->
-          LogOperations.deleteReplica(delete, viewLog(delete.topic(), delete.log()));
+          LogOperations.deleteReplica(delete, viewVerifiedLog(delete.topic(), delete.log()));
       case AdminRequest.DrainNode drain ->
           selectNode(drain.node()).drainNode(drain.preview(), placement);
       case AdminRequest.UndrainNode undrain -> selectNode(undrain.node()).undrainNode();
@@ -197,6 +198,17 @@ public final class AdminPlanner {
           "topic '%s' has logs 0 to %d, not log %d".formatted(topicName, logIds.size() - 1, index));
     }
     return observer.viewChain(logIds.get(index), nowMs);
+  }
+
+  private ChainView viewVerifiedLog(String topicName, int index) {
+    ChainView view = viewLog(topicName, index);
+    UnverifiedState unverified = state.getSettings().restore().unverified();
+    if (unverified.containsLog(view.getChain().logId())) {
+      Diagnosis wait =
+          RollbackDiagnosis.diagnoseUnverifiedLog(view, unverified, observer.viewNodes(nowMs));
+      throw AdminException.rejectState(wait.reason() + "; " + wait.resolution());
+    }
+    return view;
   }
 
   private MaintenanceOperations viewMaintenance() {

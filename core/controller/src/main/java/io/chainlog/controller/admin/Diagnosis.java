@@ -26,6 +26,9 @@ import java.util.stream.Collectors;
  * @param resolution empty if the log recovers by itself
  */
 record Diagnosis(State state, String reason, String resolution) {
+  static final String RESUME_ADVICE =
+      "if no disk was restored from a snapshot or has lost synced writes, run: chainlog log resume";
+
   private static final String ADD_NODE = "start or add a node";
 
   static Diagnosis diagnoseLog(ChainHealth health, Placement placement) {
@@ -51,10 +54,16 @@ record Diagnosis(State state, String reason, String resolution) {
 
   private static Diagnosis diagnoseRepair(ChainHealth health, Placement placement) {
     Diagnosis diagnosis = diagnoseChain(health);
+    if (diagnosis.state == State.WAITING && diagnosis.resolution.isEmpty()) {
+      Diagnosis succession = RollbackDiagnosis.diagnoseSuccession(health.getView(), placement);
+      if (succession != null) {
+        return succession;
+      }
+    }
     if (diagnosis.resolution.contains(ADD_NODE)) {
       List<NodeView> witnesses =
           placement.getNodes().stream().filter(TablePropagation::isWitness).toList();
-      if (2 * witnesses.stream().filter(NodeView::isPolling).count() < witnesses.size()) {
+      if (TablePropagation.areMostDown(witnesses)) {
         return new Diagnosis(
             diagnosis.state,
             diagnosis.reason,
@@ -304,9 +313,8 @@ record Diagnosis(State state, String reason, String resolution) {
                 replacedIds.size() == 1 ? replacedIds.getFirst() : "NODE");
   }
 
-  private static String formatResumeAdvice(ChainView view) {
-    return "; or, if no disk was restored from a snapshot or has lost synced writes, run: chainlog log resume "
-        + formatLogFlags(view);
+  static String formatResumeAdvice(ChainView view) {
+    return "; or, %s %s".formatted(RESUME_ADVICE, formatLogFlags(view));
   }
 
   private static String formatLossAdvice(ChainView view) {

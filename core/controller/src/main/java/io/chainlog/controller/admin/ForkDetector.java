@@ -5,6 +5,7 @@ import io.chainlog.cluster.Lineage;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.controller.admin.NodeObservations.Observation;
 import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.UnverifiedState;
 import java.util.List;
 import java.util.Objects;
 
@@ -49,7 +50,7 @@ final class ForkDetector {
     List<Observation> outdatedNodes =
         voters.stream()
             .filter(node -> node.catalog() != null)
-            .filter(this::hasTableContinuedWithout)
+            .filter(node -> hasTableContinuedWithout(node) && !isAdoptableAfterHalt(node))
             .toList();
     // As in the checks below, a majority counts as the original.
     if (!outdatedNodes.isEmpty() && 2 * outdatedNodes.size() <= voters.size()) {
@@ -123,6 +124,18 @@ final class ForkDetector {
         && voters.stream()
             .filter(voter -> voter.conflict() == null && !voter.poll().replicas().isEmpty())
             .anyMatch(voter -> !getLineage(node).containsStamp(voter.poll().stamp()));
+  }
+
+  /**
+   * The table has continued only those logs for which an unverified node was not needed, and in
+   * higher epochs. Of that node's decisions, only a deletion could destroy their later entries.
+   */
+  private boolean isAdoptableAfterHalt(Observation node) {
+    UnverifiedState unverified = state.getSettings().restore().unverified();
+    return unverified.nodeIds().contains(node.getNodeId())
+        && getCatalog(node).catalog().deletedTopics().stream()
+            .flatMap(topic -> topic.logIds().stream())
+            .allMatch(logId -> !state.hasLog(logId) || unverified.containsLog(logId));
   }
 
   private static Lineage getLineage(Observation node) {

@@ -17,7 +17,7 @@ import io.chainlog.controller.state.RestoreRecord;
  * backup.
  */
 public final class HistoryFork {
-  static final int EPOCHS_PER_CATALOG = ChainConfiguration.MIN_HISTORY_EPOCH_GAP / 2;
+  public static final int EPOCHS_PER_CATALOG = ChainConfiguration.MIN_HISTORY_EPOCH_GAP / 2;
 
   /** After this long without a leader, no head admits appends. */
   private static final long MIN_OUTAGE_MS = 3000;

@@ -44,6 +44,9 @@ final class LogResumption {
         changes.add(new Change.PutLog(log, null));
         resumedLogIds.add(logId);
         effects.add(formatEffect(view));
+      } else if (unverified.containsLog(logId)) {
+        resumedLogIds.add(logId);
+        effects.add("Log %s still needs one of its members.".formatted(view.log().formatName()));
       }
     }
     if (resumedLogIds.isEmpty()) {
@@ -59,10 +62,7 @@ final class LogResumption {
         unverified.logIds().stream().filter(logId -> !resumedLogIds.contains(logId)).toList();
     if (remainingLogIds.size() < unverified.logIds().size()) {
       var remaining = new UnverifiedState(unverified.nodeIds(), remainingLogIds);
-      changes.add(
-          new Change.PutSettings(
-              settings.withRestore(
-                  settings.restore().editRecord(next -> next.unverified = remaining))));
+      changes.add(new Change.PutSettings(settings.withUnverified(remaining)));
     }
     return AdminOutcome.createResult(preview, changes, effects);
   }

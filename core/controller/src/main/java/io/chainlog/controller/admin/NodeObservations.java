@@ -51,6 +51,9 @@ final class NodeObservations {
     }
   }
 
+  /** While further nodes keep starting, a halt waits for them. */
+  private static final long ARRIVAL_WAIT_MS = 2000;
+
   private final ClusterState state;
 
   /** By node id, since the start of the halt. */
@@ -60,6 +63,7 @@ final class NodeObservations {
   private final SortedMap<String, Observation> duplicates = new TreeMap<>();
 
   private long observationStartMs;
+  private long lastArrivalMs;
 
   NodeObservations(ClusterState state) {
     this.state = state;
@@ -92,6 +96,9 @@ final class NodeObservations {
       // Of two processes with one node id, the first counts for as long as it polls.
       duplicates.put(identity.nodeId(), new Observation(poll, nowMs, conflict, null));
       return false;
+    }
+    if (previous == null) {
+      lastArrivalMs = nowMs;
     }
     var observation = new Observation(poll, nowMs, conflict, catalog);
     observations.put(identity.nodeId(), observation);
@@ -220,9 +227,29 @@ final class NodeObservations {
         || 2 * missingCount < listWitnesses().size();
   }
 
-  /** Returns the lowest id for new logs. A node without its catalog may have known further ones. */
-  int computeMinLogId(int nextLogId) {
-    return nextLogId + (countMissingCatalogs() == 0 ? 0 : Adoption.SKIPPED_LOG_ID_COUNT);
+  /** Returns whether most witnesses have polled with a catalog, and none contradicts the table. */
+  boolean hasCatalogMajority() {
+    List<NodeRecord> witnesses = listWitnesses();
+    long catalogCount =
+        witnesses.stream()
+            .filter(node -> observations.containsKey(node.getIdentity().nodeId()))
+            .filter(node -> hasValidCatalog(node, /* requiresCatalog= */ true))
+            .count();
+    return canConfirmTable() && 2 * catalogCount > witnesses.size();
+  }
+
+  boolean expectsFurtherNodes(long nowMs) {
+    return nowMs - lastArrivalMs < ARRIVAL_WAIT_MS;
+  }
+
+  /**
+   * Returns the lowest id for new logs. A node that is down or lacks its catalog may have known
+   * further ones.
+   */
+  int computeMinLogId(int nextLogId, long nowMs) {
+    return countMissingCatalogs() == 0 && findMissingNodes(nowMs).isEmpty()
+        ? nextLogId
+        : nextLogId + Adoption.SKIPPED_LOG_ID_COUNT;
   }
 
   private long countMissingCatalogs() {

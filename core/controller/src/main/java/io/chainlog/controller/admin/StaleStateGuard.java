@@ -1,5 +1,6 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
@@ -11,6 +12,7 @@ import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.NodeRecord;
 import io.chainlog.controller.state.RestoreRecord;
+import io.chainlog.controller.state.UnverifiedState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,8 +34,8 @@ import org.slf4j.event.Level;
  *   <li>After a restore. That halt ends by itself if every node has kept running and none knows
  *       more than the table.
  *   <li>After most controllers have restarted together, because their disks may be snapshots. That
- *       halt ends by itself once every node has polled, most with their catalogs, and none knows
- *       more than the table.
+ *       halt ends by itself once most nodes have polled with their catalogs, and none knows more
+ *       than the table. What depends on the other nodes stays {@link UnverifiedState unverified}.
  *   <li>If a node proves that decisions were lost. That halt is part of the replicated state, so it
  *       outlasts both the leader and that node.
  *   <li>While most nodes have another history, as when every controller has lost its disk. A table
@@ -127,7 +129,8 @@ public final class StaleStateGuard {
       foreignNodes.remove(identity.nodeId());
     } else if (hasOtherLiveOwner && !wasHalted) {
       return new PollReply.Rejected(identity.incarnation(), conflict.description());
-    } else if (conflict.kind() == HistoryConflict.Kind.NEWER) {
+    } else if (conflict.kind() == HistoryConflict.Kind.NEWER
+        || (conflict.kind() == HistoryConflict.Kind.FORKED && isUnverified(poll.node()))) {
       newerState = newerState.isEmpty() ? conflict.description() : newerState;
     } else if (mayBeOriginal(poll.node())) {
       foreignNodes.put(identity.nodeId(), new Observation(poll, nowMs, conflict, null));
@@ -167,7 +170,16 @@ public final class StaleStateGuard {
             .anyMatch(node -> node.isRecent(nowMs) && !node.poll().replicas().isEmpty());
   }
 
-  /** A halt ends only after it has compared every expected data directory with the table. */
+  /** The last halt would have waited for this process, and would have required an adoption. */
+  private boolean isUnverified(NodeDescriptor process) {
+    return restore.unverified().nodeIds().contains(process.identity().nodeId())
+        && !mayHaveMissedHalt(process.identity())
+        && mayBeOriginal(process);
+  }
+
+  /**
+   * Every expected data directory is compared with the table during a halt, or at its next poll.
+   */
   private boolean mayHaveMissedHalt(NodeIdentity identity) {
     NodeRecord node = state.findNode(identity.nodeId());
     return restore.minAdminRevision() != 0
@@ -192,7 +204,8 @@ public final class StaleStateGuard {
       next = restore.editRecord(record -> record.newerState = newerState);
     } else if ((isRestored() || restore.awaitsNodes())
         && observations.hasObservedNodes(nowMs)
-        && isTableConfirmed(nowMs)) {
+        && (isTableConfirmed(nowMs)
+            || (canResumePartially() && !observations.expectsFurtherNodes(nowMs)))) {
       next = confirmTable(nowMs, clusterTimeMs);
     }
     if (next.equals(restore)) {
@@ -207,12 +220,17 @@ public final class StaleStateGuard {
   }
 
   private RestoreRecord confirmTable(long nowMs, long clusterTimeMs) {
+    List<NodeView> nodes = observations.viewNodes(nowMs);
+    UnverifiedState unverified =
+        new StateVerifier(state, nodes)
+            .selectUnverified(nodes.stream().map(NodeView::getId).toList(), state.getLogIds());
     // Any rollback restarts the leader, so its random id is new to this history.
     return HistoryFork.forkHistory(state, state.getLineage().getLeadershipId(), clusterTimeMs)
         .editRecord(
             next -> {
               next.restoreId = isRestored() ? restoreId : restore.restoreId();
-              next.minLogId = observations.computeMinLogId(state.getNextLogId());
+              next.minLogId = observations.computeMinLogId(state.getNextLogId(), nowMs);
+              next.unverified = unverified;
               next.topicGeneration = computeTopicGeneration(nowMs, clusterTimeMs);
             });
   }
@@ -238,6 +256,13 @@ public final class StaleStateGuard {
         && observations.viewNodes(nowMs).stream()
             .allMatch(
                 node -> node.isLost() || (node.isLive() && (!isRestored() || node.hasTable(1))));
+  }
+
+  /** Leaders of earlier cluster versions do not follow the {@code SuccessionRule}. */
+  private boolean canResumePartially() {
+    return awaitsOnlyPolls()
+        && state.getClusterVersion() >= ClusterVersion.RELEASE_1_2
+        && observations.hasCatalogMajority();
   }
 
   /**
@@ -277,8 +302,8 @@ public final class StaleStateGuard {
   String formatAdvice(long nowMs) {
     List<NodeView> missingNodes = observations.findMissingNodes(nowMs);
     if (awaitsOnlyPolls()) {
-      return missingNodes.isEmpty()
-          ? "wait until all nodes have polled"
+      return missingNodes.isEmpty() || canResumePartially()
+          ? "wait until the running nodes have polled"
           : Diagnosis.formatRestartAdvice(missingNodes);
     }
     return (hasConflictingMajority && !isRestored()

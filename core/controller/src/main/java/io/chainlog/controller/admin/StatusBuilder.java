@@ -24,6 +24,7 @@ import io.chainlog.controller.retention.RetentionRules;
 import io.chainlog.controller.session.ClusterObserver;
 import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.UnverifiedState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +115,12 @@ public final class StatusBuilder {
             .toList();
     warnings.addAll(SiteWarnings.listFaultWarnings(sites, controllers));
     warnings.addAll(StatusWarnings.listWarnings(controllers, nodeStatuses, logs));
+    long resumableCount =
+        logs.stream().filter(log -> log.resolution().contains(Diagnosis.RESUME_ADVICE)).count();
+    if (resumableCount > 1) {
+      warnings.add(
+          "%d logs wait for nodes; %s --all".formatted(resumableCount, Diagnosis.RESUME_ADVICE));
+    }
     if (halt == null) {
       warnings.addAll(StatusWarnings.listDivergenceWarnings(views));
     }
@@ -184,7 +191,7 @@ public final class StatusBuilder {
     return createLogStatus(view, halt, false, null, List.of(), List.of());
   }
 
-  private static LogStatus buildLog(ChainView view, Placement placement) {
+  private LogStatus buildLog(ChainView view, Placement placement) {
     var health = new ChainHealth(view);
     var members = new ArrayList<LogStatus.Replica>();
     for (ChainMember member : view.getChain().members()) {
@@ -216,6 +223,11 @@ public final class StatusBuilder {
             .findFirst()
             .map(ReplicaView::report)
             .orElse(null);
+    UnverifiedState unverified = settings.restore().unverified();
+    if (unverified.containsLog(view.getChain().logId())) {
+      Diagnosis wait = RollbackDiagnosis.diagnoseUnverifiedLog(view, unverified, nodes);
+      return createLogStatus(view, wait, false, head, members, others);
+    }
     return createLogStatus(
         view,
         Diagnosis.diagnoseLog(health, placement),

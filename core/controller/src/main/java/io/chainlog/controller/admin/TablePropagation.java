@@ -5,8 +5,10 @@ import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.session.ClusterObserver;
 import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.NodeRecord;
+import io.chainlog.controller.state.UnverifiedState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -35,7 +37,7 @@ public final class TablePropagation {
     this.nowMs = nowMs;
   }
 
-  /** Returns the changes that release names and admit joining nodes. */
+  /** Returns the changes that release names, admit joining nodes and verify returned ones. */
   public List<Change> planChanges() {
     var changes = new ArrayList<Change>();
     if (!state.getReservedTopicNames().isEmpty()) {
@@ -56,7 +58,22 @@ public final class TablePropagation {
         changes.add(new Change.PutNode(node.withJoining(false)));
       }
     }
+    changes.addAll(planVerification());
     return changes;
+  }
+
+  private List<Change> planVerification() {
+    ClusterSettings settings = state.getSettings();
+    UnverifiedState unverified = settings.restore().unverified();
+    if (unverified.nodeIds().isEmpty()) {
+      return List.of();
+    }
+    UnverifiedState remaining =
+        new StateVerifier(state, observer.viewNodes(nowMs))
+            .selectUnverified(unverified.nodeIds(), unverified.logIds());
+    return remaining.equals(unverified)
+        ? List.of()
+        : List.of(new Change.PutSettings(settings.withUnverified(remaining)));
   }
 
   /** Returns whether the next polls may turn a refusal of the request into a success. */
@@ -132,6 +149,10 @@ public final class TablePropagation {
 
   private List<NodeView> listWitnesses() {
     return observer.viewNodes(nowMs).stream().filter(TablePropagation::isWitness).toList();
+  }
+
+  static boolean areMostDown(List<NodeView> witnesses) {
+    return 2 * witnesses.stream().filter(NodeView::isPolling).count() < witnesses.size();
   }
 
   static boolean isWitness(NodeView node) {

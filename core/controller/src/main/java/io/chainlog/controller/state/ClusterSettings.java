@@ -34,6 +34,10 @@ public record ClusterSettings(
         siteOutageWaitMs);
   }
 
+  public ClusterSettings withUnverified(UnverifiedState value) {
+    return withRestore(restore.editRecord(next -> next.unverified = value));
+  }
+
   public ClusterSettings withControllers(long id, List<ControllerStatus> controllers) {
     var addressesById = new TreeMap<>(addressesByControllerId);
     controllers.forEach(controller -> addressesById.put(controller.id(), controller.address()));

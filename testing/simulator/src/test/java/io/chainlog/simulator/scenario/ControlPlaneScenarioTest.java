@@ -124,7 +124,7 @@ class ControlPlaneScenarioTest extends Scenario {
   void namesHaltInWaitReasonOfNode() {
     startChain(3);
     operator.setAdoptsNodeState(true);
-    nodeC.crashProcess();
+    List.of(nodeB, nodeC).forEach(SimulatedNode::crashProcess);
 
     cluster.getConsensus().rollBackLog(cluster.getConsensus().getCommandCount());
     runFor(5_000);

@@ -1,0 +1,73 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.Poll;
+import io.chainlog.controller.planning.NodeView;
+import io.chainlog.controller.planning.SuccessionRule;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.LogRecord;
+import io.chainlog.controller.state.UnverifiedState;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Finds what the nodes that are down may know beyond a table that most catalogs confirm. By the
+ * {@link SuccessionRule}, a log has committed in no later epoch if each of its sources reports an
+ * intact replica without one.
+ */
+final class StateVerifier {
+  private final ClusterState state;
+  private final Map<String, NodeView> nodesById;
+
+  /** No poll in {@code nodes} may have a {@link HistoryConflict}. */
+  StateVerifier(ClusterState state, List<NodeView> nodes) {
+    this.state = state;
+    nodesById = nodes.stream().collect(Collectors.toMap(NodeView::getId, Function.identity()));
+  }
+
+  /** Returns those of the nodes and logs that the present polls leave unverified. */
+  UnverifiedState selectUnverified(Collection<String> nodeIds, Collection<Integer> logIds) {
+    List<String> downIds =
+        selectExpectedNodes(nodeIds).stream()
+            .filter(node -> !node.isPolling())
+            .map(NodeView::getId)
+            .toList();
+    if (downIds.isEmpty()) {
+      return UnverifiedState.NONE;
+    }
+    return new UnverifiedState(
+        downIds,
+        logIds.stream()
+            .filter(logId -> state.hasLog(logId) && !isVerified(state.getLog(logId)))
+            .sorted()
+            .toList());
+  }
+
+  private boolean isVerified(LogRecord log) {
+    List<NodeView> sources = selectExpectedNodes(SuccessionRule.listSourceIds(log));
+    return sources.stream().allMatch(NodeView::isPolling)
+        && sources.stream().allMatch(source -> hasIntactReplica(source, log));
+  }
+
+  /** A removed node has no view. */
+  private List<NodeView> selectExpectedNodes(Collection<String> nodeIds) {
+    return nodeIds.stream()
+        .map(nodesById::get)
+        .filter(node -> node != null && !node.isLost())
+        .toList();
+  }
+
+  private static boolean hasIntactReplica(NodeView node, LogRecord log) {
+    Poll poll = node.poll();
+    return poll != null
+        && log.listEarlierStorages(node.getIdentity()).isEmpty()
+        && poll.replicas().stream()
+            .anyMatch(
+                report ->
+                    report.logId() == log.chain().logId()
+                        && report.durablePosition().epoch() > 0
+                        && !report.damagedSuffix());
+  }
+}

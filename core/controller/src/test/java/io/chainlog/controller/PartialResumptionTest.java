@@ -1,0 +1,246 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.cluster.admin.NodeStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restart of all controllers while a minority of the nodes is down. */
+class PartialResumptionTest {
+  private static final AdminRequest ADOPT = new AdminRequest.AdoptNodeState(List.of(), false);
+
+  private ModelCluster cluster = ModelCluster.startCluster(5, 1, 0);
+  private final ModelNode head = cluster.getMember(0);
+  private final ModelNode middle = cluster.getMember(1);
+  private final ModelNode tail = cluster.getMember(2);
+  private final List<ModelNode> spares =
+      cluster.nodes.stream().filter(node -> !List.of(head, middle, tail).contains(node)).toList();
+  private final byte[] backup = cluster.core.createSnapshot();
+
+  private void cutPower(List<ModelNode> deadNodes) {
+    restartFromSnapshot(cluster.core.createSnapshot(), deadNodes);
+  }
+
+  private void restartFromSnapshot(byte[] snapshot, List<ModelNode> deadNodes) {
+    cluster.core.handleLeadershipLoss();
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.restartControllers(snapshot);
+    cluster.nodes.stream()
+        .filter(node -> !deadNodes.contains(node))
+        .forEach(ModelNode::startProcess);
+    cluster.runFor(5000);
+  }
+
+  private void assertLogIsFrozen(ModelNode awaitedNode) {
+    assertThat(cluster.getStatus().halt()).isEmpty();
+    assertThat(cluster.getLog().epoch()).isEqualTo(1);
+    assertThat(cluster.getLog().state()).isEqualTo(LogStatus.State.WAITING);
+    assertThat(cluster.getLog().waitReason()).contains(awaitedNode.id);
+  }
+
+  /** Lets a minority continue log 0, and returns that minority. */
+  private List<ModelNode> continueOnMinority() {
+    List.of(head, middle, spares.getLast()).forEach(node -> node.paused = true);
+    cluster.endOffset = 5000;
+    cluster.waitUntilChain(20_000, tail, spares.getFirst());
+    cluster.runFor(1000);
+    return List.of(tail, spares.getFirst());
+  }
+
+  private void rollBackBehind(List<ModelNode> minority) {
+    cluster.core.handleLeadershipLoss();
+    minority.forEach(ModelNode::killProcess);
+    cluster.restartControllers(backup);
+    cluster.nodes.forEach(node -> node.paused = false);
+    cluster.runFor(15_000);
+  }
+
+  @Test
+  void resumesWithoutNodesOutsideChainThatDieInPowerLoss() {
+    cutPower(spares);
+
+    assertThat(cluster.getStatus().whole()).isTrue();
+  }
+
+  @Test
+  void resumesWithoutFormerMemberThatDiedEarlier() {
+    head.killProcess();
+    cluster.waitUntilWhole(10_000);
+    cluster.runFor(1000);
+
+    cutPower(List.of(head));
+
+    assertThat(cluster.getStatus().whole()).isTrue();
+  }
+
+  @Test
+  void failsOverAndCreatesTopicWhileNodeIsUnverified() {
+    spares.getLast().killProcess();
+    cluster.restartControllers(cluster.core.createSnapshot());
+    cluster.runFor(3000);
+
+    head.killProcess();
+    cluster.waitUntilChain(3000, middle, tail, spares.getFirst());
+    cluster.sendAdmin(new AdminRequest.CreateTopic("later", 1, 3, 2, 0, 0));
+
+    assertThat(cluster.listTopics()).hasSize(2);
+  }
+
+  @Test
+  void staysHaltedWithoutCatalogsOfMostNodes() {
+    head.catalog = null;
+
+    cutPower(spares);
+
+    assertThat(cluster.getStatus().halt()).contains("start " + spares.getFirst().id);
+  }
+
+  @Test
+  void resumesLogOnceItsMemberReturnsWhileAnotherNodeStaysDown() {
+    cutPower(List.of(tail, spares.getFirst()));
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    cluster.runFor(3000);
+    assertLogIsFrozen(tail);
+
+    tail.startProcess();
+
+    cluster.waitUntilWhole(3000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForAllNodesIfMemberCannotShowItsLastEpoch(boolean hasEmptyDisk) {
+    cluster.core.handleLeadershipLoss();
+    if (hasEmptyDisk) {
+      tail.wipeDisk();
+    } else {
+      tail.replicas.get(0).damagedSuffix = true;
+    }
+    restartFromSnapshot(backup, List.of(spares.getFirst()));
+    assertLogIsFrozen(spares.getFirst());
+
+    spares.getFirst().startProcess();
+
+    cluster.waitUntilWhole(10_000);
+  }
+
+  @Test
+  void refusesChangesOfUnverifiedLog() {
+    cutPower(List.of(tail));
+
+    for (AdminRequest request :
+        List.of(
+            new AdminRequest.TrimLog(ModelCluster.TOPIC, 0, 10, false),
+            new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 0, 0, true))) {
+      cluster.assertRefusal(cluster.sendAdmin(request), "may know a later epoch");
+    }
+  }
+
+  @Test
+  void resumesLogsOfDeadThirdWithOneRequest() {
+    cluster = ModelCluster.startCluster(30, 8, 0);
+    List<ModelNode> deadNodes =
+        cluster.getStatus().logs().stream()
+            .skip(3)
+            .flatMap(log -> log.members().stream().limit(2))
+            .map(member -> cluster.getNode(member.node()))
+            .toList();
+    assertThat(deadNodes).hasSize(10).doesNotHaveDuplicates();
+
+    cutPower(deadNodes);
+    assertThat(cluster.getStatus().logs())
+        .allMatch(log -> (log.state() == LogStatus.State.WHOLE) == (log.log() < 3));
+    assertThat(cluster.getStatus().warnings())
+        .anyMatch(text -> text.startsWith("5 logs wait") && text.endsWith("log resume --all"));
+
+    assertThat(cluster.sendAdmin(new AdminRequest.ResumeAllLogs(false)))
+        .isInstanceOf(AdminResponse.Result.class);
+    cluster.waitUntilWhole(10_000);
+    assertThat(cluster.getStatus().nodes())
+        .noneMatch(node -> node.state() == NodeStatus.State.LOST);
+
+    deadNodes.forEach(ModelNode::startProcess);
+    cluster.runFor(3000);
+    assertThat(cluster.getStatus().nodes()).allMatch(node -> node.state() == NodeStatus.State.UP);
+    assertThat(cluster.getStatus().halt()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void adoptsChainThatOnlyUnverifiedNodesKnow(boolean hasLostElection) {
+    List<ModelNode> minority = continueOnMinority();
+    if (hasLostElection) {
+      cluster.replaceLeader(cluster.core.createSnapshot());
+      cluster.runFor(1000);
+    }
+    rollBackBehind(minority);
+    assertLogIsFrozen(tail);
+
+    minority.forEach(ModelNode::startProcess);
+    cluster.runFor(2000);
+    assertThat(cluster.getStatus().halt()).contains("adopt-node-state");
+    assertThat(cluster.sendAdmin(ADOPT)).isInstanceOf(AdminResponse.Result.class);
+
+    cluster.waitUntilWhole(10_000);
+    assertThat(cluster.getChanges()).anyMatch(change -> change.reason().contains("offset 5000"));
+  }
+
+  @Test
+  void adoptsTopicThatOnlyUnverifiedNodeKnows() {
+    List.of(head, middle, tail).forEach(node -> node.paused = true);
+    cluster.runFor(2000);
+    cluster.sendAdmin(new AdminRequest.CreateTopic("lost", 1, 2, 2, 0, 0));
+    cluster.runFor(1000);
+    rollBackBehind(spares);
+    cluster.sendAdmin(new AdminRequest.CreateTopic("later", 1, 3, 2, 0, 0));
+    cluster.waitUntilWhole(1000);
+
+    spares.forEach(ModelNode::startProcess);
+    cluster.runFor(2000);
+    cluster.sendAdmin(ADOPT);
+
+    cluster.waitUntilWhole(10_000);
+    assertThat(cluster.listTopics())
+        .extracting(TopicDescriptor::name)
+        .containsExactly("events", "later", "lost");
+  }
+
+  @Test
+  void refusesAdoptionThatDeletesResumedTopic() {
+    List.of(head, middle, tail).forEach(node -> node.paused = true);
+    cluster.sendAdmin(new AdminRequest.DeleteTopic(ModelCluster.TOPIC, false));
+    cluster.runFor(500);
+    rollBackBehind(spares);
+    assertThat(cluster.getStatus().whole()).isTrue();
+
+    spares.forEach(ModelNode::startProcess);
+    cluster.runFor(2000);
+
+    cluster.assertRefusal(cluster.sendAdmin(ADOPT), "a history that the cluster has left");
+  }
+
+  @Test
+  void noticesRollbackOfControllersAndAllMembersByCatalogOfAnotherNode() {
+    var positions = head.replicas.get(0).position;
+    var oldCatalog = head.catalog;
+    head.killProcess();
+    cluster.waitUntilWhole(10_000);
+    ModelNode recruit = cluster.getMember(2);
+    cluster.runFor(1000);
+    for (ModelNode member : List.of(middle, tail)) {
+      member.replicas.get(0).position = positions;
+      member.catalog = oldCatalog;
+    }
+
+    restartFromSnapshot(backup, List.of(recruit));
+
+    assertThat(cluster.getStatus().halt()).contains("whose decisions the leader lacks");
+  }
+}
