@@ -46,8 +46,7 @@ final class CommitStallCheck {
     boolean canFormChain =
         listReplicas(members.stream().filter(this::isHealthy), chain)
                 .anyMatch(LogStore::hasDeduplicationState)
-            && cluster.getNodes().stream().filter(this::isHealthy).count()
-                >= cluster.getShape().minChainLength();
+            && cluster.isQuorum(cluster.getNodes().stream().filter(this::isHealthy).toList());
     Stall stall = stalls.get(chain.logId());
     if (stall == null
         || !hasUncommittedEntries

@@ -10,6 +10,7 @@ import io.chainlog.simulator.cluster.SurvivorObserver;
 import io.chainlog.simulator.fault.FaultInjector;
 import io.chainlog.simulator.fault.IntermittentFault;
 import io.chainlog.simulator.fault.PermanentFault;
+import io.chainlog.simulator.fault.SiteFault;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.workload.SimulatedWorkload;
 import java.util.ArrayList;
@@ -27,6 +28,8 @@ public final class Simulation {
   private static final long MAX_QUIET_NANOS = EventLoop.convertMillis(100_000);
 
   private static final long AVAILABILITY_TIMEOUT_NANOS = EventLoop.convertMillis(20_000);
+
+  private static final List<String> SITES = List.of("east", "west", "north");
 
   private Simulation() {}
 
@@ -73,6 +76,9 @@ public final class Simulation {
               .multiplyCosts(loop.getRandom().nextInt(1, 5)));
     }
 
+    if (cluster.getShape().nodeCount() >= SITES.size() && loop.drawChance(0.3)) {
+      cluster.setSites(SITES);
+    }
     cluster.startProcesses();
     var operator = new Operator(cluster);
     new RecoveryCheck(cluster, operator)
@@ -152,10 +158,23 @@ public final class Simulation {
     loop.runFor(EventLoop.convertMillis(5_000));
   }
 
-  /** Requires acknowledgements and deliveries on every log while one member stays faulty. */
+  /**
+   * Requires acknowledgements and deliveries on every log while one member or site stays faulty.
+   */
   private static void checkAvailability(
       SimulatedCluster cluster, Operator operator, SimulatedWorkload workload) {
     EventLoop loop = cluster.getLoop();
+    if (!cluster.getSites().isEmpty() && loop.drawChance(0.5)) {
+      var siteFault = new SiteFault(cluster, loop.drawElement(cluster.getSites()));
+      if (siteFault.isTolerable(operator.listDivergedNodes())) {
+        siteFault.startRandomFault();
+        workload.submitFinalAppends();
+        new RecoveryCheck(cluster, operator, siteFault.getNodes(), AVAILABILITY_TIMEOUT_NANOS)
+            .waitUntil(
+                workload::isFinished, () -> "a site is lost, and clients still wait: " + workload);
+        return;
+      }
+    }
     PermanentFault fault = loop.drawElement(List.of(PermanentFault.values()));
     SimulatedNode node = fault.injectFault(cluster);
     var faultyNodes = new ArrayList<>(List.of(node));

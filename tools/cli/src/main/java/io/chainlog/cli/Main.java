@@ -5,6 +5,7 @@ import io.chainlog.cli.admin.ClusterCommand;
 import io.chainlog.cli.admin.ControllerCommand;
 import io.chainlog.cli.admin.LogCommand;
 import io.chainlog.cli.admin.NodeCommand;
+import io.chainlog.cli.admin.SiteCommand;
 import io.chainlog.cli.admin.TopicCommand;
 import io.chainlog.cli.data.AppendCommand;
 import io.chainlog.cli.data.CheckpointCommand;
@@ -109,6 +110,7 @@ public final class Main {
     factories.put("archive", () -> new ArchiveCommand());
     factories.put("log", () -> new LogCommand());
     factories.put("node", () -> new NodeCommand());
+    factories.put("site", () -> new SiteCommand());
     factories.put("controller", () -> new ControllerCommand());
     factories.put("certificate", () -> new CertificateCommand());
     factories.put("credential", () -> new CredentialCommand());

@@ -70,7 +70,9 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
     String name = node.getName();
     identity = new NodeIdentity(name, store.getStorageId(), random.nextLong(1, Long.MAX_VALUE));
     String address = SimulatedCluster.formatAddress(name);
-    var descriptor = new NodeDescriptor(identity, address, address, "", name, "");
+    var descriptor =
+        new NodeDescriptor(identity, address, address, "", name, "")
+            .withSite(cluster.getSite(name));
     CostModel costs = cluster.findCostModel();
     threads =
         costs == null

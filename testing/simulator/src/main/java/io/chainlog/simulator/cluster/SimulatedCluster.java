@@ -39,6 +39,8 @@ public final class SimulatedCluster {
   private final Map<String, SimulatedNode> nodesByName = new HashMap<>();
   private final TreeMap<Integer, ChainConfiguration> chains = new TreeMap<>();
   private final List<Consumer<ChainConfiguration>> epochListeners = new ArrayList<>();
+  private final Map<String, String> sitesByMachine = new HashMap<>();
+  private List<String> sites = List.of();
   private ClusterShape shape;
   private long tableVersion;
   private @Nullable CostModel costModel;
@@ -73,7 +75,11 @@ public final class SimulatedCluster {
 
   /** Starts all controllers, and the number of nodes that the shape names. */
   public void startProcesses() {
-    consensus.getControllers().forEach(SimulatedController::startProcess);
+    List<SimulatedController> controllers = consensus.getControllers();
+    for (int index = 0; index < controllers.size(); index++) {
+      sitesByMachine.put(controllers.get(index).getName(), selectSite(index));
+    }
+    controllers.forEach(SimulatedController::startProcess);
     while (nodes.size() < shape.nodeCount()) {
       addNode();
     }
@@ -81,11 +87,43 @@ public final class SimulatedCluster {
 
   /** Starts a node on a new machine. */
   public SimulatedNode addNode() {
+    return addNodeInSite(selectSite(nodes.size()));
+  }
+
+  public SimulatedNode addNodeInSite(String site) {
     var node = new SimulatedNode(this, NODE_PREFIX + nodes.size());
+    sitesByMachine.put(node.getName(), site);
+    checker.recordSite(node.getName(), site);
     nodes.add(node);
     nodesByName.put(node.getName(), node);
     node.startProcess();
     return node;
+  }
+
+  /** Sets the sites to which nodes and controllers belong in turn. Must precede their start. */
+  public void setSites(List<String> labels) {
+    sites = labels;
+  }
+
+  public List<String> getSites() {
+    return sites;
+  }
+
+  /** Returns the machine's site, or an empty string. */
+  public String getSite(String machine) {
+    return sitesByMachine.getOrDefault(machine, "");
+  }
+
+  /** Returns whether {@code members} are as many, and in as many sites, as a commit needs. */
+  public boolean isQuorum(List<SimulatedNode> members) {
+    return members.size() >= shape.minChainLength()
+        && (sites.isEmpty()
+            || members.stream().map(node -> getSite(node.getName())).distinct().count()
+                >= Math.min(2, shape.minChainLength()));
+  }
+
+  private String selectSite(int index) {
+    return sites.isEmpty() ? "" : sites.get(index % sites.size());
   }
 
   /** Sets {@code failure-timeout} for the node processes that start afterwards. */

@@ -196,7 +196,8 @@ final class DiskDamage {
     long destroyedCount = cluster.getNodes().stream().filter(SimulatedNode::isDestroyed).count();
     // One of the clients' bootstrap addresses must stay.
     if (destroysMachine && destroyedCount + 1 < cluster.getShape().nodeCount()) {
-      timeline.injectTemporarily(node::destroyMachine, cluster::addNode);
+      timeline.injectTemporarily(
+          node::destroyMachine, () -> cluster.addNodeInSite(cluster.getSite(node.getName())));
     } else {
       timeline.stopNode(node, SimulatedNode::wipeDisk);
     }

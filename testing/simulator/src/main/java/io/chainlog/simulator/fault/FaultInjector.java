@@ -132,6 +132,12 @@ public final class FaultInjector {
       case CRASH_DURING_DISK_WRITE -> crashDuringDiskWrite(node);
       case POWER_LOSS -> timeline.stopNode(node, SimulatedNode::losePower);
       case CHAIN_FAILURE -> failChain();
+      case SITE_FAILURE -> {
+        if (!cluster.getSites().isEmpty()) {
+          var fault = new SiteFault(cluster, loop.drawElement(cluster.getSites()));
+          timeline.injectTemporarily(fault::startRandomFault, fault::endFault);
+        }
+      }
       case CLUSTER_POWER_LOSS -> {
         cluster.getNodes().forEach(each -> timeline.stopNode(each, SimulatedNode::losePower));
         cluster.getConsensus().getControllers().forEach(each -> crashController(each, true));

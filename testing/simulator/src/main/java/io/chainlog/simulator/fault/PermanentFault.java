@@ -28,8 +28,14 @@ public enum PermanentFault {
   public static boolean isTolerable(SimulatedCluster cluster, List<SimulatedNode> divergedNodes) {
     List<SimulatedNode> bootstrapNodes =
         cluster.getNodes().subList(0, cluster.getShape().nodeCount());
-    return listLiveNodes(cluster).stream().filter(node -> !divergedNodes.contains(node)).count()
-            > cluster.getShape().minChainLength()
+    List<SimulatedNode> usableNodes =
+        listLiveNodes(cluster).stream().filter(node -> !divergedNodes.contains(node)).toList();
+    return !usableNodes.isEmpty()
+        && usableNodes.stream()
+            .allMatch(
+                faulty ->
+                    cluster.isQuorum(
+                        usableNodes.stream().filter(node -> !node.equals(faulty)).toList()))
         && bootstrapNodes.stream().filter(SimulatedNode::isRunning).count() > 1;
   }
 

@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * P5: an entry commits only after every member of a long enough chain has synced it and that
- * chain's marker, and only if it was first sent within 3 s of a controller majority.
+ * P5: an entry commits only after every member of a chain with enough members and sites has synced
+ * it and that chain's marker, and only if it was first sent within 3 s of a controller majority.
  */
 final class CommitRequiresQuorum extends Invariant {
   /** The head's 3 s limit on a clock that is 1% slow. */
@@ -28,6 +28,12 @@ final class CommitRequiresQuorum extends Invariant {
   private final Map<AppendKey, Long> firstSendNanos = new HashMap<>();
   private final Map<Integer, Integer> minChainLengthsByLogId = new HashMap<>();
   private final Set<Integer> requestedMinimums = new HashSet<>();
+
+  /** Where the machines are, whatever the controllers have recorded. */
+  private final Map<String, String> sitesByNodeId = new HashMap<>();
+
+  /** The highest published value, so that only a lower minimum chain length can lower it. */
+  private final Map<Integer, Integer> minSitesByLogId = new HashMap<>();
 
   /** Applies to logs that are created later. */
   private int minChainLength;
@@ -48,12 +54,17 @@ final class CommitRequiresQuorum extends Invariant {
     minChainLengthsByLogId.putIfAbsent(logId, minChainLength);
   }
 
+  void recordSite(String nodeId, String site) {
+    sitesByNodeId.put(nodeId, site);
+  }
+
   void recordRequestedMinimum(int value) {
     requestedMinimums.add(value);
   }
 
   /** A lower minimum counts once an operator has requested it and a leader has published it. */
   void recordTopic(TopicDescriptor topic) {
+    topic.logIds().forEach(logId -> minSitesByLogId.merge(logId, topic.minSites(), Math::max));
     if (requestedMinimums.contains(topic.minChainLength())) {
       for (int logId : topic.logIds()) {
         minChainLengthsByLogId.merge(logId, topic.minChainLength(), Math::min);
@@ -78,7 +89,7 @@ final class CommitRequiresQuorum extends Invariant {
   void checkFirstCommit(ReferenceLog log, CommittedEntry entry) {
     requireThat(
         log.getConfigurations().stream().anyMatch(chain -> isSyncedByChain(chain, entry)),
-        "%s committed before all members of a chain synced it and that chain's marker",
+        "%s committed before all members of a chain with enough members and sites synced it and that chain's marker",
         entry);
     Long sendNanos = firstSendNanos.get(new AppendKey(entry.logId(), entry.key()));
     requireThat(
@@ -90,9 +101,15 @@ final class CommitRequiresQuorum extends Invariant {
   }
 
   private boolean isSyncedByChain(ChainConfiguration chain, CommittedEntry entry) {
+    int minLength = minChainLengthsByLogId.getOrDefault(chain.logId(), minChainLength);
+    long siteCount =
+        chain.members().stream()
+            .map(member -> sitesByNodeId.get(member.identity().nodeId()))
+            .distinct()
+            .count();
     if (chain.epoch() < entry.batch().getEpoch()
-        || chain.members().size()
-            < minChainLengthsByLogId.getOrDefault(chain.logId(), minChainLength)) {
+        || chain.members().size() < minLength
+        || siteCount < Math.min(minLength, minSitesByLogId.getOrDefault(chain.logId(), 0))) {
       return false;
     }
     for (ChainMember member : chain.members()) {

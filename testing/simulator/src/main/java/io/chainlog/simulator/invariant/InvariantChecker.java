@@ -66,6 +66,10 @@ public final class InvariantChecker {
     return logs.computeIfAbsent(logId, ReferenceLog::new);
   }
 
+  public void recordSite(String nodeId, String site) {
+    quorum.recordSite(nodeId, site);
+  }
+
   public void setMinChainLength(int minChainLength) {
     quorum.setMinChainLength(minChainLength);
   }

@@ -32,6 +32,7 @@ public final class TopicCommand {
       int logs,
       int chainLength,
       int minChainLength,
+      int minSites,
       long retentionBytes,
       long retentionMs,
       boolean ageLimitSuspended,
@@ -43,6 +44,7 @@ public final class TopicCommand {
           topic.logIds().size(),
           topic.chainLength(),
           topic.minChainLength(),
+          topic.minSites(),
           topic.retentionBytes(),
           topic.retentionMs(),
           topic.ageLimitSuspended(),
@@ -96,6 +98,12 @@ public final class TopicCommand {
     @Nullable Integer minChainLength;
 
     @Option(
+        names = "--min-sites",
+        paramLabel = "COUNT",
+        description = "Fewest sites in which an append commits. Default: 2 with three sites.")
+    int minSites;
+
+    @Option(
         names = "--key-hash",
         paramLabel = "HASH",
         description =
@@ -120,7 +128,9 @@ public final class TopicCommand {
                 : limitMinChainLength(DEFAULT_MIN_CHAIN_LENGTH, shape.chainLength),
             retention.getBytes(0),
             retention.getAgeMs(0),
-            KeyHashType.parseType(shape.keyHash)),
+            KeyHashType.parseType(shape.keyHash),
+            /* preview= */ false,
+            shape.minSites),
         output);
   }
 
@@ -135,7 +145,8 @@ public final class TopicCommand {
             "MINIMUM",
             "RETENTION SIZE",
             "RETENTION AGE",
-            "KEY HASH");
+            "KEY HASH",
+            "MIN SITES");
     for (Topic topic : topics) {
       table.addRow(
           topic.name(),
@@ -146,7 +157,8 @@ public final class TopicCommand {
           topic.retentionMs() == 0
               ? "none"
               : formatAge(topic.retentionMs()) + (topic.ageLimitSuspended() ? " (suspended)" : ""),
-          topic.keyHash());
+          topic.keyHash(),
+          topic.minSites() == 0 ? "none" : topic.minSites());
     }
     output.printResults(topics, table::formatLines);
   }
@@ -218,6 +230,11 @@ public final class TopicCommand {
               paramLabel = "COUNT",
               description = "Default: unchanged, or COUNT if that is lower and not 1.")
           @Nullable Integer minChainLength,
+      @Option(
+              names = "--min-sites",
+              paramLabel = "COUNT",
+              description = "Fewest sites in which an append commits. Default: unchanged.")
+          int minSites,
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
@@ -227,7 +244,8 @@ public final class TopicCommand {
             ? minChainLength
             : limitMinChainLength(fetchTopic(connection, name).minChainLength(), chainLength);
     connection.sendChange(
-        new AdminRequest.SetChainLength(name, chainLength, minimum, change.isPreview()), output);
+        new AdminRequest.SetChainLength(name, chainLength, minimum, change.isPreview(), minSites),
+        output);
   }
 
   @Command(name = "delete", description = "Delete a topic and all its entries.")

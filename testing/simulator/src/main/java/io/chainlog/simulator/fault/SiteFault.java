@@ -1,0 +1,86 @@
+package io.chainlog.simulator.fault;
+
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedController;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.invariant.RareState;
+import io.chainlog.simulator.runtime.Network;
+import java.util.List;
+
+/** A fault of all nodes and controllers of one site. */
+public final class SiteFault {
+  private final SimulatedCluster cluster;
+  private final String site;
+  private final List<SimulatedNode> nodes;
+  private final List<SimulatedController> controllers;
+  private Runnable undo = () -> {};
+
+  public SiteFault(SimulatedCluster cluster, String site) {
+    this.cluster = cluster;
+    this.site = site;
+    nodes = cluster.getNodes().stream().filter(node -> isInSite(node.getName())).toList();
+    controllers =
+        cluster.getConsensus().getControllers().stream()
+            .filter(controller -> isInSite(controller.getName()))
+            .toList();
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return nodes;
+  }
+
+  /** Returns whether logs can commit, and clients can bootstrap, without the site. */
+  public boolean isTolerable(List<SimulatedNode> divergedNodes) {
+    List<SimulatedNode> survivors =
+        cluster.getNodes().stream()
+            .filter(node -> node.isRunning() && !nodes.contains(node))
+            .toList();
+    return cluster.getShape().minChainLength() > 1
+        && cluster.isQuorum(
+            survivors.stream().filter(node -> !divergedNodes.contains(node)).toList())
+        && cluster.getNodes().subList(0, cluster.getShape().nodeCount()).stream()
+            .anyMatch(survivors::contains);
+  }
+
+  public void startRandomFault() {
+    cluster.countState(RareState.SITE_FAILURE);
+    if (cluster.getLoop().drawChance(0.5)) {
+      cutPower();
+    } else {
+      cutNetwork(/* keepsClients= */ cluster.getLoop().drawChance(0.5));
+    }
+  }
+
+  public void cutPower() {
+    cluster.getLoop().writeTrace(() -> "FAULT power loss in site " + site);
+    nodes.forEach(SimulatedNode::losePower);
+    controllers.forEach(controller -> controller.crashProcess(true));
+    undo =
+        () -> {
+          nodes.forEach(SimulatedNode::startProcess);
+          controllers.forEach(SimulatedController::startProcess);
+        };
+  }
+
+  /** Its servers still reach each other, and with {@code keepsClients} also the clients. */
+  public void cutNetwork(boolean keepsClients) {
+    cluster.getLoop().writeTrace(() -> "FAULT isolation of site " + site);
+    Network.Rule rule =
+        cluster
+            .getNetwork()
+            .dropMessages(
+                (from, to, _) ->
+                    isInSite(from) != isInSite(to)
+                        && !(keepsClients
+                            && (cluster.getSite(from).isEmpty() || cluster.getSite(to).isEmpty())));
+    undo = () -> cluster.getNetwork().removeRule(rule);
+  }
+
+  public void endFault() {
+    undo.run();
+  }
+
+  private boolean isInSite(String machine) {
+    return cluster.getSite(machine).equals(site);
+  }
+}
