@@ -12,6 +12,7 @@ import io.chainlog.kafka.data.LeaderEpochApi;
 import io.chainlog.kafka.data.ListOffsetsApi;
 import io.chainlog.kafka.data.ProduceApi;
 import io.chainlog.kafka.data.ProducePolicy;
+import io.chainlog.kafka.group.DeletionApis;
 import io.chainlog.kafka.group.GroupCoordinator;
 import io.chainlog.kafka.group.MembershipApis;
 import io.chainlog.kafka.group.OffsetApis;
@@ -29,6 +30,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -42,6 +44,7 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -170,5 +173,10 @@ public final class KafkaGateway implements AutoCloseable {
     apis.addApi(ApiKeys.LIST_GROUPS, 0, 4, ListGroupsRequestData.class, coordinator::listGroups);
     apis.addApi(ApiKeys.OFFSET_COMMIT, 2, 7, OffsetCommitRequestData.class, offsets::commitOffsets);
     apis.addApi(ApiKeys.OFFSET_FETCH, 1, 5, OffsetFetchRequestData.class, offsets::fetchOffsets);
+    var deletions = new DeletionApis(coordinator);
+    apis.addApi(
+        ApiKeys.DELETE_GROUPS, 0, 2, DeleteGroupsRequestData.class, deletions::deleteGroups);
+    apis.addApi(
+        ApiKeys.OFFSET_DELETE, 0, 0, OffsetDeleteRequestData.class, deletions::deleteOffsets);
   }
 }

@@ -129,6 +129,14 @@ final class ConsumerGroup {
     return members.isEmpty() && issuedMemberIds.isEmpty();
   }
 
+  /** A subscription that names no topic may be one of another protocol than the consumer's. */
+  boolean mayConsumeTopic(String topic) {
+    return members.values().stream()
+        .flatMap(member -> member.getProtocolNames().stream().map(member::getMetadata))
+        .map(AssignedTopics::listSubscribedTopics)
+        .anyMatch(topics -> topics.isEmpty() || topics.contains(topic));
+  }
+
   State getState() {
     return state;
   }

@@ -63,6 +63,9 @@ public final class GroupCoordinator {
 
   private static final byte GROUP_KEY_TYPE = 0;
 
+  /** The state of a group that does not exist. */
+  static final String ABSENT_STATE = "Dead";
+
   /** A group's membership together with its storage. */
   record LoadedGroup(ConsumerGroup membership, GroupStore store) {}
 
@@ -70,6 +73,7 @@ public final class GroupCoordinator {
     final ChainlogClient client;
     final CompletableFuture<LoadedGroup> group = new CompletableFuture<>();
     long lastRequestMs;
+    boolean isDeleting;
     CompletableFuture<Void> lastProbe = CompletableFuture.allOf();
 
     /** The stored size of a group that was restored and has had no request since, or 0. */
@@ -80,7 +84,8 @@ public final class GroupCoordinator {
     }
 
     boolean isEvictable() {
-      return findMembership().filter(ConsumerGroup::isUnused).isPresent()
+      return !isDeleting
+          && findMembership().filter(ConsumerGroup::isUnused).isPresent()
           && !group.resultNow().store().hasUnfinishedWrites();
     }
 
@@ -217,9 +222,37 @@ public final class GroupCoordinator {
           hasControllers = exchange.getView().isCurrent();
           return slot.group.thenCompose(
               group -> {
+                if (slot.isDeleting) {
+                  throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+                }
                 group.membership().applyTopicIds(exchange.getView()::findTopicId);
                 return operation.apply(group);
               });
+        });
+  }
+
+  /**
+   * Completes on the loop. The group takes no request until then, and is loaded again afterwards.
+   */
+  CompletableFuture<Void> deleteGroup(KafkaExchange exchange, String groupId) {
+    return callGroup(
+        exchange,
+        groupId,
+        group -> {
+          if (group.membership().getState() != ConsumerGroup.State.EMPTY) {
+            throw Errors.NON_EMPTY_GROUP.exception();
+          }
+          Slot slot = getSlot(groupId);
+          slot.isDeleting = true;
+          String name = GroupNames.toCheckpointName(groupId);
+          return group
+              .store()
+              .deleteRegisters(() -> scanner.listRegisters(name, exchange.getView()))
+              .whenCompleteAsync(
+                  (_, _) -> unloadGroup(groupId, slot, Errors.NOT_COORDINATOR), cluster.loop())
+              .thenAccept(
+                  hasExisted ->
+                      (hasExisted ? Errors.NONE : Errors.GROUP_ID_NOT_FOUND).maybeThrow());
         });
   }
 
@@ -275,7 +308,7 @@ public final class GroupCoordinator {
               GroupSummary summary = stored.orElse(null);
               if (summary == null || !summary.groupId().equals(groupId)) {
                 return CompletableFuture.completedFuture(
-                    new DescribedGroup().setGroupState("Dead"));
+                    new DescribedGroup().setGroupState(ABSENT_STATE));
               }
               if (!summary.hasMembers()) {
                 return CompletableFuture.completedFuture(

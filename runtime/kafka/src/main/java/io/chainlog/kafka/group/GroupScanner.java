@@ -79,21 +79,26 @@ final class GroupScanner {
                     : findCachedGroup(name));
   }
 
-  /**
-   * Returns the unverified checkpoints with the name {@code name}. A lost one is empty. If the
-   * cache exceeds its memory limit, it looks for one in every log of {@code view}.
-   */
+  /** Returns the unverified checkpoints with the name {@code name}. A lost one is empty. */
   CompletableFuture<Map<CheckpointId, Optional<CheckpointRecord>>> listOffsets(
       String name, ClusterView view) {
+    return listRegisters(name, view)
+        .thenCompose(clientIds -> new CheckpointStore(cluster.getClient()).lookUpRecords(clientIds))
+        .whenCompleteAsync((_, _) -> {}, cluster.loop());
+  }
+
+  /**
+   * Returns the registers of {@code name}. If the cache exceeds its memory limit, it returns one
+   * for every log of {@code view}.
+   */
+  CompletableFuture<Set<String>> listRegisters(String name, ClusterView view) {
     return requestUpdate()
         .thenApply(cache -> Set.copyOf(selectRegisters(cache, name).keySet()))
         .exceptionallyCompose(
             failure ->
                 isOverloaded(failure)
                     ? CompletableFuture.completedFuture(listPossibleRegisters(name, view))
-                    : CompletableFuture.failedFuture(failure))
-        .thenCompose(clientIds -> new CheckpointStore(cluster.getClient()).lookUpRecords(clientIds))
-        .whenCompleteAsync((_, _) -> {}, cluster.loop());
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<Optional<GroupSummary>> findCachedGroup(String name) {

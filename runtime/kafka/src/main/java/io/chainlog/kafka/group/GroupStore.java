@@ -3,6 +3,7 @@ package io.chainlog.kafka.group;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
+import io.chainlog.client.NewEntry;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointRecord;
@@ -10,6 +11,7 @@ import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.client.checkpoint.CheckpointTopic;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.LeaderEpochs;
+import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.TopicNames;
@@ -20,10 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +42,12 @@ final class GroupStore {
   /** Longer than a failover. An unreadable log delays the offsets of the others by this much. */
   private static final long VERIFICATION_TIMEOUT_MS = 2000;
 
+  private static final int MAX_CONCURRENT_DELETIONS = 64;
+
   /** The lowest offset that a commit may have. */
   static final long EARLIEST_OFFSET = -2;
 
-  /**
-   * Marks a commit of -1, because a checkpoint cannot be removed. A consumer then applies its own
-   * reset policy, as with Kafka.
-   */
+  /** Marks a commit of -1. A consumer then applies its own reset policy, as with Kafka. */
   static final String NO_OFFSET_METADATA = "chainlog:no-offset";
 
   /**
@@ -52,7 +55,8 @@ final class GroupStore {
    */
   record CommittedOffset(long offset, int leaderEpoch, String metadata) {}
 
-  private record Commit(CommittedOffset value, CompletableFuture<Void> completion) {}
+  /** {@code value} is null for a deletion. */
+  private record Commit(@Nullable CommittedOffset value, CompletableFuture<Void> completion) {}
 
   /** The group's checkpoint in one log. It never applies to a later log with the same name. */
   private static final class LogOffsets {
@@ -168,7 +172,7 @@ final class GroupStore {
     Commit last = offsets.lastCommit;
     if (isMember
         && last != null
-        && last.value().equals(value)
+        && value.equals(last.value())
         && !last.completion().isCompletedExceptionally()) {
       return last.completion();
     }
@@ -200,6 +204,33 @@ final class GroupStore {
         });
   }
 
+  CompletableFuture<Void> deleteOffset(LogName log, int logId) {
+    LogOffsets offsets = getLogOffsets(log, logId);
+    CompletableFuture<Void> completion =
+        runAfterCommit(
+            offsets,
+            () ->
+                offsets
+                    .checkpoints
+                    .deleteCheckpoint(offsets.id, _ -> proveRole())
+                    .thenRun(() -> {}));
+    offsets.lastCommit = new Commit(null, completion);
+    return completion;
+  }
+
+  /**
+   * Deletes the group's offsets and then its membership, and returns whether any existed. Nothing
+   * else may use this store from the call on.
+   */
+  CompletableFuture<Boolean> deleteRegisters(Supplier<CompletableFuture<Set<String>>> lister) {
+    return Results.mapAll(
+            offsetsByLog.values(), offsets -> runAfterCommit(offsets, CompletableFuture::allOf))
+        .thenCompose(_ -> lastWrite == null ? CompletableFuture.completedFuture(true) : lastWrite)
+        .thenCompose(_ -> lister.get())
+        .thenCompose(this::deleteOffsetRegisters)
+        .thenComposeAsync(_ -> registers.deleteRegister(register, this::checkMembership), loop);
+  }
+
   boolean hasUnfinishedWrites() {
     return (lastWrite != null && !lastWrite.isDone())
         || offsetsByLog.keySet().stream().anyMatch(this::hasUnfinishedCommit);
@@ -210,6 +241,42 @@ final class GroupStore {
     return offsets != null
         && offsets.lastCommit != null
         && !offsets.lastCommit.completion().isDone();
+  }
+
+  /** A few at a time, because a group can have thousands. The first one writes the membership. */
+  private CompletableFuture<?> deleteOffsetRegisters(Set<String> clientIds) {
+    CompletableFuture<?> deletions = CompletableFuture.allOf();
+    for (List<String> window :
+        clientIds.stream()
+            .filter(clientId -> !clientId.equals(register))
+            .gather(Gatherers.windowFixed(MAX_CONCURRENT_DELETIONS))
+            .toList()) {
+      deletions =
+          deletions.thenCompose(
+              _ ->
+                  Results.mapAll(
+                      window, clientId -> registers.deleteRegister(clientId, _ -> proveRole())));
+    }
+    return deletions;
+  }
+
+  /** Fails if another coordinator has stored a membership since the load. */
+  private CompletableFuture<Void> checkMembership(Optional<NewEntry> stored) {
+    return CompletableFuture.runAsync(
+        () -> {
+          if (stored
+              .map(entry -> GroupSnapshot.decodeSnapshot(entry.payload()))
+              .filter(current -> current.writerId() != writerId && !isInheritedSnapshot(current))
+              .isPresent()) {
+            throw Errors.NOT_COORDINATOR.exception();
+          }
+        },
+        loop);
+  }
+
+  /** Safe on any thread. A value that was read before its success is not a later coordinator's. */
+  private CompletableFuture<Boolean> proveRole() {
+    return CompletableFuture.allOf().thenComposeAsync(_ -> writeSnapshot(lastSnapshot), loop);
   }
 
   private LogOffsets getLogOffsets(LogName log, int logId) {
@@ -310,7 +377,7 @@ final class GroupStore {
     Supplier<CompletableFuture<?>> guard =
         () ->
             (maxEpoch > 0 ? CompletableFuture.allOf() : checkEpoch(offsets, value))
-                .thenComposeAsync(_ -> writeSnapshot(lastSnapshot), loop);
+                .thenCompose(_ -> proveRole());
     return offsets
         .checkpoints
         .saveRecord(offsets.id, position, value.metadata(), maxEpoch)

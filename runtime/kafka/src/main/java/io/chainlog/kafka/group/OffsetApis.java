@@ -178,7 +178,7 @@ public final class OffsetApis {
   }
 
   /** Returns the id in the view with which the group has checked its members' topics. */
-  private static int getLogId(KafkaExchange exchange, LogName log) {
+  static int getLogId(KafkaExchange exchange, LogName log) {
     return Objects.requireNonNull(exchange.getView().findTopic(log.topic()))
         .logIds()
         .get(log.index());
@@ -190,7 +190,7 @@ public final class OffsetApis {
         : Errors.COORDINATOR_NOT_AVAILABLE;
   }
 
-  private static Errors findPartitionError(KafkaExchange exchange, LogName log) {
+  static Errors findPartitionError(KafkaExchange exchange, LogName log) {
     if (!exchange
         .getPrincipal()
         .getPermissions()

@@ -2,6 +2,7 @@ package io.chainlog.cli.data;
 
 import static io.chainlog.launcher.ClientFutures.awaitResult;
 
+import io.chainlog.cli.support.ChangeOptions;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cli.support.Converters;
@@ -10,13 +11,19 @@ import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cli.support.TextTable;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogName;
+import io.chainlog.client.checkpoint.CheckpointId;
+import io.chainlog.client.checkpoint.CheckpointRecord;
 import io.chainlog.client.checkpoint.CheckpointStatus;
 import io.chainlog.client.checkpoint.CheckpointStore;
+import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.launcher.LocalCluster;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +34,8 @@ import picocli.CommandLine.Parameters;
 
 /** {@code chainlog checkpoint}. */
 @Command(
-    description = "List, show and set readers' positions, which the topic 'checkpoints' stores.")
+    description =
+        "List, show, set and delete readers' positions, which the topic 'checkpoints' stores.")
 public final class CheckpointCommand {
   enum State {
     OK,
@@ -145,6 +153,51 @@ public final class CheckpointCommand {
             .map(log -> awaitResult(fetchCheckpoint(store, name, log)))
             .toList(),
         output);
+  }
+
+  @Command(
+      name = "delete",
+      description = "Delete a reader's checkpoints and the Kafka consumer group of its name.")
+  void deleteCheckpoints(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--topic",
+              paramLabel = "TOPIC",
+              description = "Delete only the checkpoints in this topic.")
+          @Nullable String topic,
+      @Option(names = "--yes", description = "Apply the change. Without it, only show its effects.")
+          boolean isConfirmed,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    var store = new CheckpointStore(connection.connectClient());
+    Map<CheckpointId, Optional<CheckpointRecord>> records =
+        awaitResult(
+            store.listOptionalRecords(
+                id -> id.name().equals(name) && (topic == null || id.log().topic().equals(topic)),
+                /* includesMetadata= */ false));
+    var effects = new ArrayList<String>();
+    records.forEach(
+        (id, record) ->
+            effects.add(
+                "checkpoint %s of log %s is deleted; its offset is %s"
+                    .formatted(
+                        name,
+                        id.log(),
+                        record.map(saved -> "" + saved.position().offset()).orElse("lost"))));
+    if (topic == null) {
+      effects.add("its checkpoints in deleted topics and its consumer group, if any, are deleted");
+    }
+    boolean exists = !records.isEmpty();
+    if (isConfirmed && topic == null) {
+      exists = awaitResult(store.deleteReader(name));
+    } else if (isConfirmed) {
+      records.keySet().forEach(id -> awaitResult(store.deleteCheckpoint(name, id.log())));
+    }
+    if (!exists && (isConfirmed || topic != null)) {
+      throw new CommandException(
+          "%s has no checkpoint%s".formatted(name, topic == null ? "" : " in topic " + topic));
+    }
+    ChangeOptions.printEffects(new AdminResponse.Result(isConfirmed, effects), output);
   }
 
   private static CompletableFuture<Checkpoint> fetchCheckpoint(
