@@ -19,6 +19,7 @@ import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.Suspicion.Severity;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TableUpdate;
+import io.chainlog.cluster.VersionRange;
 import io.chainlog.controller.session.PollConnection;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,6 +68,7 @@ final class ModelNode implements PollConnection {
   long directoryFingerprint = 1;
   String rack = "";
   String site = "";
+  VersionRange supportedVersions = VersionRange.THIS_RELEASE;
   boolean running;
   boolean paused;
   boolean stopping;
@@ -411,6 +413,7 @@ final class ModelNode implements PollConnection {
         warmingUp,
         failsCatalogWrites ? 0 : tableVersion,
         clockSteady,
-        site);
+        site,
+        supportedVersions);
   }
 }

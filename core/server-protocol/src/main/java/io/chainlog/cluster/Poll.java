@@ -46,7 +46,8 @@ public record Poll(
     boolean warmingUp,
     long syncedTableVersion,
     boolean clockSteady,
-    String site) {
+    String site,
+    VersionRange supportedVersions) {
   /** The part of {@code freeDiskBytes} that a node keeps for appends in flight and compaction. */
   public static final long RESERVED_DISK_BYTES = 1L << 30;
 
@@ -71,7 +72,8 @@ public record Poll(
         warmingUp,
         syncedTableVersion,
         clockSteady,
-        site);
+        site,
+        supportedVersions);
   }
 
   public Poll omitReplicas(IntPredicate isOmittedLogId) {

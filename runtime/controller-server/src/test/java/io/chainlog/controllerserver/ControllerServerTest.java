@@ -10,6 +10,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.TableStamp;
+import io.chainlog.cluster.VersionRange;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
@@ -159,7 +160,8 @@ class ControllerServerTest {
                   false,
                   0,
                   false,
-                  "")));
+                  "",
+                  VersionRange.THIS_RELEASE)));
       while (true) {
         var reply = (ControlMessage.PollResponse) client.receiveMessage();
         var accepted = (PollReply.Accepted) reply.reply();

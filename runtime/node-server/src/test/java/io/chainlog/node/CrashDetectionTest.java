@@ -10,6 +10,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.TableStamp;
+import io.chainlog.cluster.VersionRange;
 import io.chainlog.cluster.peer.PeerHandshake;
 import io.chainlog.cluster.peer.PeerHandshake.Purpose;
 import io.chainlog.transport.security.SecurityConfig;
@@ -106,7 +107,8 @@ class CrashDetectionTest {
               false,
               0,
               false,
-              "");
+              "",
+              VersionRange.THIS_RELEASE);
       cluster.controller.getPolls().put("peer", poll);
       cluster.controller.publishChain(List.of("head", "peer"));
       while (sockets.size() < 3) {

@@ -113,6 +113,10 @@ public final class NodeRegistry {
       return "node id must have 1 to %d characters and no control character"
           .formatted(MAX_NODE_ID_LENGTH);
     }
+    if (!poll.supportedVersions().containsVersion(state.getClusterVersion())) {
+      return "node %s supports %s, but the cluster is at version %d; start it with a release that supports this version"
+          .formatted(nodeId, poll.supportedVersions(), state.getClusterVersion());
+    }
     String namesake = findNodeWithSameStorage(identity);
     if (namesake != null) {
       return "the data directory of node %s is a copy of that of node %s (storage id %016x); start it with an empty data directory"
@@ -280,6 +284,7 @@ public final class NodeRegistry {
   public List<Change> takeRegistrations() {
     var changes = new ArrayList<Change>();
     coldStartExpected &= sessions.isEmpty();
+    dueRegistrations.values().removeIf(this::lacksClusterVersion);
     dueRegistrations.values().removeIf(next -> findLogOfPossibleOriginal(next) != null);
     if (coldStartExpected && !dueRegistrations.isEmpty()) {
       state.getNodes().stream()
@@ -300,6 +305,15 @@ public final class NodeRegistry {
         });
     dueRegistrations.clear();
     return changes;
+  }
+
+  /** An upgrade may have been finalized since the poll that made a registration due. */
+  private boolean lacksClusterVersion(NodeDescriptor process) {
+    NodeSession session =
+        unregisteredSessions.getOrDefault(
+            process.identity(), sessions.get(process.identity().nodeId()));
+    return session != null
+        && !session.getPoll().supportedVersions().containsVersion(state.getClusterVersion());
   }
 
   /** Gives the node id to the process that {@code node} names. */

@@ -17,6 +17,7 @@ import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.Suspicion.Severity;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.VersionRange;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.LogEditor;
@@ -364,7 +365,8 @@ class LogPlannerTest {
             false,
             0,
             false,
-            "");
+            "",
+            VersionRange.THIS_RELEASE);
     var node =
         new NodeView(
             NodeRecord.createNode(descriptor).withDraining(condition == Condition.DRAINING),

@@ -45,6 +45,20 @@ final class CatalogKeeper {
     tableVersion = update.version();
   }
 
+  /**
+   * Controllers of an earlier release drop what a later version has added when they adopt a
+   * catalog.
+   */
+  @Nullable String describeDowngrade(TableUpdate update) {
+    Catalog next = update.catalog();
+    return next == null
+            || stored == null
+            || next.getClusterVersion() >= stored.catalog().getClusterVersion()
+        ? null
+        : "this node has cluster version %d, but the controllers are at version %d; restore them with a release that supports version %1$d"
+            .formatted(stored.catalog().getClusterVersion(), next.getClusterVersion());
+  }
+
   boolean isSyncPending() {
     return syncPending;
   }

@@ -10,6 +10,7 @@ import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.VersionRange;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.Request;
@@ -376,7 +377,8 @@ public final class NodeCore {
         warmingUp,
         catalogKeeper.getSyncedTableVersion(),
         getClock().isWallClockSteady(),
-        descriptor.site());
+        descriptor.site(),
+        VersionRange.THIS_RELEASE);
   }
 
   private void recordSync() {
@@ -458,6 +460,11 @@ public final class NodeCore {
   }
 
   private void applyTableUpdate(long clusterId, TableUpdate update) {
+    String downgrade = catalogKeeper.describeDowngrade(update);
+    if (downgrade != null) {
+      environment.stopWithError(downgrade);
+      return;
+    }
     if (store.getClusterId() != clusterId) {
       store.setClusterId(clusterId);
     }

@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver.raft;
 
+import io.chainlog.cluster.VersionRange;
 import io.chainlog.controllerserver.raft.RpcExtensions.StatusQuery;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -37,11 +38,13 @@ final class SenderVerifier {
     incarnations.put(peerId, incarnation);
   }
 
-  /** Refuses a controller of another release, which could not apply this one's commands. */
+  /** Refuses a controller of a release before 1.1.0, which cannot share a group with this one. */
   void checkVersion(RaftRpcRequestProto header) throws IOException {
     if (!RpcExtensions.hasSameVersion(header)) {
       if (!hasLoggedOtherVersion.getAndSet(true)) {
-        LOGGER.warn("Refusing a controller of another release; stop all servers for an upgrade");
+        LOGGER.warn(
+            "Refusing a controller that supports none of the {}; stop all servers to upgrade from a release before 1.1.0",
+            VersionRange.THIS_RELEASE);
       }
       throw new IOException("the sender runs another release");
     }

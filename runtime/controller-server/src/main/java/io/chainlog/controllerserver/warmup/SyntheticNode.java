@@ -14,6 +14,7 @@ import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TableUpdate;
+import io.chainlog.cluster.VersionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,7 +70,8 @@ public final class SyntheticNode {
         false,
         tableVersion,
         false,
-        "");
+        "",
+        VersionRange.THIS_RELEASE);
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */

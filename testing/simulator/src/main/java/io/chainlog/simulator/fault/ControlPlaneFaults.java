@@ -6,6 +6,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.TableStamp;
+import io.chainlog.cluster.VersionRange;
 import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -124,7 +125,8 @@ final class ControlPlaneFaults {
             false,
             0,
             false,
-            "");
+            "",
+            VersionRange.THIS_RELEASE);
     cluster
         .getConsensus()
         .getLeader()
