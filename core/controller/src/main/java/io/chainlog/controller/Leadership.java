@@ -340,6 +340,7 @@ final class Leadership {
                     : new AdminPlanner(
                             state,
                             getReconciler().getObserver(),
+                            environment::getControllers,
                             environment::generateRandomLong,
                             nowMs)
                         .planRequest(request, call.condition().baseRevision(), timeMs));

@@ -3,6 +3,7 @@ package io.chainlog.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.admin.AdminJson;
@@ -291,7 +292,22 @@ class StatusPageTest {
 
   private static NodeStatus createNode(String id, NodeStatus.State state, String httpAddress) {
     return new NodeStatus(
-        id, "h:1", state, httpAddress, "", "", 0, 0, 0, 0, 0, false, NodeDelay.UNKNOWN, 0, "");
+        id,
+        "h:1",
+        state,
+        httpAddress,
+        "",
+        "",
+        0,
+        0,
+        0,
+        0,
+        0,
+        false,
+        NodeDelay.UNKNOWN,
+        0,
+        "",
+        ClusterVersion.LATEST);
   }
 
   private void setStatus(List<LogStatus> logs, List<Reconfiguration> changes, String... warnings) {
@@ -318,7 +334,8 @@ class StatusPageTest {
                 new ClusterStatus.Counters(0, 0, 0, 0, 0),
                 List.of(warnings),
                 List.of(),
-                List.of())));
+                List.of(),
+                ClusterVersion.LATEST)));
   }
 
   private void setResponse(AdminResponse response) {

@@ -7,6 +7,7 @@ import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
+import io.chainlog.protocol.ErrorCode;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -63,15 +64,37 @@ public final class AdminClient {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     CompletableFuture<String> answer = client.sendAdminRequest(json);
     while (true) {
-      AdminResponse response = AdminJson.decodeResponse(ClientFutures.awaitResult(answer));
+      AdminResponse response = awaitResponse(answer);
       if (!(response instanceof AdminResponse.Failure failure)) {
         return responseType.cast(response);
       }
       if (failure.code() != AdminResponse.Code.UNAVAILABLE || System.nanoTime() - deadlineNs > 0) {
-        throw new AdminRequestException(failure.code(), failure.message());
+        throw new AdminRequestException(failure.code(), explainRefusal(failure.message()));
       }
       LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
       answer = client.resendAdminRequest(json);
     }
+  }
+
+  private static AdminResponse awaitResponse(CompletableFuture<String> answer) {
+    try {
+      return AdminJson.decodeResponse(ClientFutures.awaitResult(answer));
+    } catch (ChainlogException exception) {
+      if (exception.getErrorCode() == ErrorCode.INVALID_ARGUMENT) {
+        return new AdminResponse.Failure(
+            AdminResponse.Code.INVALID_ARGUMENT, exception.getMessage());
+      }
+      throw exception;
+    }
+  }
+
+  /**
+   * This class encodes only valid requests, so a server that cannot decode one lacks its type or a
+   * key.
+   */
+  private static String explainRefusal(String message) {
+    return message.contains("invalid AdminRequest")
+        ? "a server of an earlier release does not know this request; upgrade all servers, then run: chainlog cluster finalize-upgrade"
+        : message;
   }
 }

@@ -4,6 +4,7 @@ import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.controller.planning.Balancer;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.Placement;
@@ -20,18 +21,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Turns an operator's request into changes, without applying them. */
 public final class AdminPlanner {
   private final ClusterState state;
   private final ClusterObserver observer;
+  private final Supplier<List<ControllerStatus>> controllers;
   private final LongSupplier random;
   private final long nowMs;
 
   public AdminPlanner(
-      ClusterState state, ClusterObserver observer, LongSupplier random, long nowMs) {
+      ClusterState state,
+      ClusterObserver observer,
+      Supplier<List<ControllerStatus>> controllers,
+      LongSupplier random,
+      long nowMs) {
     this.state = state;
     this.observer = observer;
+    this.controllers = controllers;
     this.random = random;
     this.nowMs = nowMs;
   }
@@ -128,6 +136,9 @@ public final class AdminPlanner {
       case AdminRequest.SetChainLength set ->
           TopicOperations.setChainLength(
               set, getTopic(set.topic()), viewLogs(set.topic()), placement);
+      case AdminRequest.FinalizeUpgrade finalization ->
+          new UpgradeOperations(state, observer.viewNodes(nowMs), controllers.get())
+              .finalizeUpgrade(finalization.preview(), random);
       case AdminRequest.Rebalance rebalance -> rebalanceReplicas(rebalance.preview(), placement);
       case AdminRequest.AdoptNodeState _ ->
           throw AdminException.rejectState("no node knows more than the controllers");

@@ -136,6 +136,12 @@ public final class Adoption {
         fenceLog(topic, logId, losses.getOrDefault(logId, List.of()));
       }
     }
+    if (catalog.getClusterVersion() < state.getClusterVersion()) {
+      changes.add(new Change.FinalizeUpgrade(state.getClusterVersion(), leadershipId));
+      effects.add(
+          "The nodes' cluster version rises from %d to that of the controllers, %d. No server can return to an earlier release afterwards."
+              .formatted(catalog.getClusterVersion(), state.getClusterVersion()));
+    }
     return AdminOutcome.createResult(preview, changes, effects);
   }
 

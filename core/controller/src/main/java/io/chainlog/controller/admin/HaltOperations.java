@@ -28,7 +28,9 @@ public final class HaltOperations {
     boolean isCatalogMissing =
         observations.listObservations().stream()
             .anyMatch(observation -> observation.needsCatalog() && observation.isRecent(nowMs));
-    if (!observations.hasObservedNodes(nowMs) || isCatalogMissing) {
+    if (!observations.hasObservedNodes(nowMs)
+        || isCatalogMissing
+        || !guard.planLostFinalization(nowMs).isEmpty()) {
       return AdminOutcome.createAnswer(
           new AdminResponse.Failure(
               AdminResponse.Code.UNAVAILABLE, "not all nodes have polled yet"));

@@ -209,7 +209,7 @@ public final class StaleStateGuard {
       next = confirmTable(nowMs, clusterTimeMs);
     }
     if (next.equals(restore)) {
-      return List.of();
+      return planLostFinalization(nowMs);
     }
     var changes = new ArrayList<Change>();
     changes.add(new Change.PutSettings(state.getSettings().withRestore(next)));
@@ -273,6 +273,20 @@ public final class StaleStateGuard {
         && !isRestored()
         && !hasConflictingMajority
         && observations.canConfirmTable();
+  }
+
+  /**
+   * A finalization that the controllers have lost precedes the adoption, which writes in its
+   * formats.
+   */
+  List<Change> planLostFinalization(long nowMs) {
+    if (!observations.hasObservedNodes(nowMs)) {
+      return List.of();
+    }
+    int version = observations.selectCatalog().getClusterVersion();
+    return version > state.getClusterVersion()
+        ? List.of(new Change.FinalizeUpgrade(version, state.getLineage().getLeadershipId()))
+        : List.of();
   }
 
   NodeObservations getObservations() {

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class StatusBuilder {
   private final ClusterSettings settings;
   private final long tableVersion;
+  private final int clusterVersion;
   private final List<Reconfiguration> reconfigurations;
   private final ClusterStatus.Counters counters;
   private final List<NodeView> nodes;
@@ -60,6 +61,7 @@ public final class StatusBuilder {
       long nowMs) {
     settings = state.getSettings();
     tableVersion = state.getTableVersion();
+    clusterVersion = state.getClusterVersion();
     reconfigurations = state.getReconfigurations(afterSequence);
     counters =
         new ClusterStatus.Counters(
@@ -138,7 +140,8 @@ public final class StatusBuilder {
         counters,
         warnings,
         archives,
-        sites);
+        sites,
+        clusterVersion);
   }
 
   private NodeStatus buildNode(NodeView node, int replicaCount, int headCount) {
@@ -159,7 +162,8 @@ public final class StatusBuilder {
         node.isDiskFull(),
         node.getDelay(),
         clockSkewsMs.getOrDefault(node.getId(), 0L),
-        descriptor.site());
+        descriptor.site(),
+        poll == null ? 0 : poll.supportedVersions().latest());
   }
 
   private NodeStatus.State classifyNode(NodeView node) {

@@ -260,6 +260,9 @@ public sealed interface AdminRequest {
   record DeleteReplica(String topic, int log, String node, boolean preview)
       implements AdminRequest {}
 
+  /** Commits the leader's latest cluster version. No earlier release can run afterwards. */
+  record FinalizeUpgrade(boolean preview) implements AdminRequest {}
+
   /** Moves replicas from the fullest nodes to the emptiest ones. */
   record Rebalance(boolean preview) implements AdminRequest {}
 

@@ -27,7 +27,12 @@ public record ClusterStatus(
     Counters counters,
     List<String> warnings,
     @SinceVersion(ClusterVersion.RELEASE_1_2) List<ArchiveStatus> archives,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) List<SiteStatus> sites) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) List<SiteStatus> sites,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) int clusterVersion) {
+
+  public ClusterStatus {
+    clusterVersion = ClusterVersion.decodeField(clusterVersion);
+  }
 
   /**
    * Totals.

@@ -11,6 +11,7 @@ import io.chainlog.cluster.wire.SinceVersion;
  * @param lastPollAgeMs -1 if this leader has had no poll from it
  * @param replicaCount the chains that list it as a member
  * @param clockSkewMs its wall clock minus the cluster time
+ * @param latestVersion the highest cluster version that its release supports, or 0 if unknown
  */
 public record NodeStatus(
     String id,
@@ -27,7 +28,8 @@ public record NodeStatus(
     boolean diskFull,
     NodeDelay delay,
     long clockSkewMs,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) String site) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) String site,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) int latestVersion) {
 
   /** The first state in this order that applies. */
   public enum State {

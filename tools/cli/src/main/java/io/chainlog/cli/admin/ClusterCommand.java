@@ -207,6 +207,17 @@ public final class ClusterCommand {
     connection.sendChange(new AdminRequest.Rebalance(change.isPreview()), output);
   }
 
+  @Command(
+      name = "finalize-upgrade",
+      description =
+          "Turn on the formats and features of the release that all servers run. This ends rollback.")
+  void finalizeUpgrade(
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    connection.sendChange(new AdminRequest.FinalizeUpgrade(change.isPreview()), output);
+  }
+
   @Command(name = "set-copy-limit", description = "Cap the rate at which each replica is copied.")
   void setCopyLimit(
       @Parameters(

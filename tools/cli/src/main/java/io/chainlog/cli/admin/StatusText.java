@@ -4,6 +4,7 @@ import static io.chainlog.cli.support.TextTable.formatBytes;
 import static java.util.stream.Collectors.joining;
 
 import io.chainlog.cli.support.TextTable;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.ClusterStatus;
@@ -30,6 +31,7 @@ final class StatusText {
       lines.add("");
     }
     lines.addAll(formatNodes(status.nodes()));
+    lines.addAll(List.of("", describeVersion(status.clusterVersion())));
     lines.add("");
     lines.addAll(formatLogs(status.logs()));
     status.warnings().forEach(warning -> lines.addAll(List.of("", "Warning: " + warning)));
@@ -62,6 +64,17 @@ final class StatusText {
           .forEach(replica -> lines.add(describeCopy(log, replica)));
     }
     return lines;
+  }
+
+  private static String describeVersion(int clusterVersion) {
+    return clusterVersion >= ClusterVersion.LATEST
+        ? "Cluster version %d.".formatted(clusterVersion)
+        : "Cluster version %d. Once every process supports %d, run: chainlog cluster finalize-upgrade"
+            .formatted(clusterVersion, ClusterVersion.LATEST);
+  }
+
+  private static String formatVersion(int latestVersion) {
+    return latestVersion == 0 ? "unknown" : Integer.toString(latestVersion);
   }
 
   private static String summarizeHealth(ClusterStatus status) {
@@ -112,12 +125,13 @@ final class StatusText {
   }
 
   private static List<String> formatControllers(List<ControllerStatus> controllers) {
-    var table = new TextTable("CONTROLLER", "ADDRESS", "ROLE", "SITE");
+    var table = new TextTable("CONTROLLER", "ADDRESS", "ROLE", "VERSION", "SITE");
     for (ControllerStatus controller : controllers) {
       table.addRow(
           controller.id(),
           controller.address(),
           controller.leader() ? "leader" : controller.up() ? "follower" : "down",
+          formatVersion(controller.latestVersion()),
           controller.site());
     }
     return table.formatLines();
@@ -138,12 +152,22 @@ final class StatusText {
   private static List<String> formatNodes(List<NodeStatus> nodes) {
     var table =
         new TextTable(
-            "NODE", "ADDRESS", "STATE", "REPLICAS", "HEADS", "STORED", "FREE", "RACK", "SITE");
+            "NODE",
+            "ADDRESS",
+            "STATE",
+            "VERSION",
+            "REPLICAS",
+            "HEADS",
+            "STORED",
+            "FREE",
+            "RACK",
+            "SITE");
     for (NodeStatus node : nodes) {
       table.addRow(
           node.id(),
           node.address(),
           node.state(),
+          formatVersion(node.latestVersion()),
           node.replicaCount(),
           node.headCount(),
           formatBytes(node.storedBytes()),

@@ -2,6 +2,7 @@ package io.chainlog.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import java.util.List;
@@ -29,7 +30,8 @@ class StatusTextTest {
             new ClusterStatus.Counters(0, 0, 0, 0, 0),
             List.of(),
             List.of(),
-            List.of());
+            List.of(),
+            ClusterVersion.LATEST);
 
     assertThat(StatusText.formatStatus(status))
         .endsWith(
@@ -95,7 +97,8 @@ class StatusTextTest {
             new ClusterStatus.Counters(0, 0, 0, 0, 0),
             List.of(),
             List.of(),
-            List.of());
+            List.of(),
+            ClusterVersion.LATEST);
 
     assertThat(StatusText.formatStatus(status))
         .anyMatch(line -> line.matches("t/0 +WAITING.* unknown.*"));
