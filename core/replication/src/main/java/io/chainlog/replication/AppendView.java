@@ -1,7 +1,9 @@
 package io.chainlog.replication;
 
+import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.EntryGroups;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.storage.RequestIndex;
 import java.util.Arrays;
@@ -25,7 +27,10 @@ public final class AppendView {
 
   private long maxPriorRequestId = Request.AppendGroup.NO_LIMIT;
 
-  private @Nullable String violation;
+  /** Why a new append is refused. */
+  public record Violation(ErrorCode code, String message) {}
+
+  private @Nullable Violation violation;
 
   /** The driver has checked the entry's structure, size, checksum and authorization. */
   public AppendView wrapEntry(
@@ -43,12 +48,12 @@ public final class AppendView {
    * Sets why the topic does not take this append. Admission refuses it only if it is new, because a
    * retry of a stored entry must get its offset.
    */
-  public AppendView setViolation(@Nullable String violation) {
+  public AppendView setViolation(@Nullable Violation violation) {
     this.violation = violation;
     return this;
   }
 
-  public @Nullable String getViolation() {
+  public @Nullable Violation getViolation() {
     return violation;
   }
 
@@ -103,6 +108,16 @@ public final class AppendView {
       index += EntryFormat.getEntryLength(batch, index);
     }
     return true;
+  }
+
+  public boolean hasProducerTimestamp() {
+    for (int index = 0; index < getEntryCount(); index++) {
+      if (EntryFormat.getProducerTimestampMs(buffer, getEntry(index).entryIndex)
+          != EntryExtension.NO_TIMESTAMP) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public int getCorrelationId() {

@@ -31,7 +31,13 @@ final class RequestRefuserTest {
     var connection = new RecordingConnection();
     connection.options = new ProtocolOptions(optionBits);
     byte[] entry = EntryFormat.encodeEntry("billing:group".getBytes(UTF_8), 1, new byte[0]);
-    AppendView append = new AppendView().wrapEntry(7, 0, 0, entry, 0).setViolation(violation);
+    AppendView append =
+        new AppendView()
+            .wrapEntry(7, 0, 0, entry, 0)
+            .setViolation(
+                violation == null
+                    ? null
+                    : new AppendView.Violation(ErrorCode.INVALID_ARGUMENT, violation));
 
     new RequestRefuser("head", table, 0)
         .refuseAppend(connection, append, Stage.ADMISSION, ErrorCode.REQUEST_UNDECIDABLE, "cause");

@@ -44,7 +44,12 @@ final class KafkaViewCache implements ClusterView.LocalReplicas {
         runtime.identity().nodeId(),
         core.isReady(),
         new ClusterView.Table(
-            table.getTopics(), table::findChain, table::findNode, this, table.hasHadLog()));
+            table.getTopics(),
+            table::findChain,
+            table::findNode,
+            this,
+            table.hasHadLog(),
+            table.getClusterVersion()));
   }
 
   @Override

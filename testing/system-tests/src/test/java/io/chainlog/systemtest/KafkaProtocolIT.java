@@ -10,6 +10,7 @@ import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
 import io.chainlog.launcher.Ports;
+import io.chainlog.protocol.EntryExtension;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaSocket;
@@ -148,6 +149,7 @@ final class KafkaProtocolIT {
 
   @Test
   void findsTheLostRangeInWhichASearchByTimeEnds() throws Exception {
+    recordTimestampMs = EntryExtension.NO_TIMESTAMP;
     startCluster(1, 1);
     produceUntilStored(0, 0, "first");
     long firstTimeMs = produceBatch(0, 0, "first").logAppendTimeMs();
@@ -406,6 +408,22 @@ final class KafkaProtocolIT {
     recordTimestampMs++;
 
     assertThat(produceValue(2, 0, "ping")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  @Test
+  void comparesTheStoredTimestampsOfAnotherConnection() throws Exception {
+    startCluster(1, 1);
+    produceUntilStored(0, 0, "ping");
+    socket = openSocket(0);
+    recordTimestampMs++;
+    assertThat(produceValue(1, 0, "ping")).isEqualTo(Errors.NONE);
+    recordTimestampMs = EntryExtension.NO_TIMESTAMP;
+    produceUntilStored(1, 1, "stored before the finalization");
+    socket = openSocket(0);
+    recordTimestampMs = 5;
+
+    assertThat(produceValue(2, 0, "stored before the finalization"))
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
   }
 
   @Test
@@ -819,6 +837,7 @@ final class KafkaProtocolIT {
 
   @Test
   void reportsTheAppendTime() throws Exception {
+    recordTimestampMs = EntryExtension.NO_TIMESTAMP;
     startCluster(1, 1);
     produceUntilStored(0, 0, "first");
 

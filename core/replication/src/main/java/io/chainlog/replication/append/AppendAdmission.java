@@ -84,9 +84,9 @@ final class AppendAdmission {
           "payloadBytes=%d exceeds maxPayloadBytes=%d"
               .formatted(payloadBytes, connection.getMaxPayloadBytes()));
     }
-    String violation = append.getViolation();
+    AppendView.Violation violation = append.getViolation();
     if (violation != null) {
-      return refuseAppend(connection, append, ErrorCode.INVALID_ARGUMENT, violation);
+      return refuseAppend(connection, append, violation.code(), violation.message());
     }
     if (diskFull) {
       return refuseAppend(

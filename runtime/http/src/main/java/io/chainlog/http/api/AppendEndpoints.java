@@ -44,7 +44,7 @@ public final class AppendEndpoints {
         new Route(
             HttpMethod.POST,
             "/v1/topics/{topic}/append",
-            List.of("client_id", "request_id", "log", "key", "header"),
+            List.of("client_id", "request_id", "log", "key", "header", "producer_timestamp"),
             Route.Access.AUTHENTICATED,
             this::appendEntry,
             destinations::findName),
@@ -69,13 +69,24 @@ public final class AppendEndpoints {
             .map(Header::parseHeader)
             .toList();
     NewEntry entry =
-        NewEntry.of(destination, exchange.getBody()).withRequestId(requestId).withHeaders(headers);
+        addProducerTimestamp(
+            NewEntry.of(destination, exchange.getBody())
+                .withRequestId(requestId)
+                .withHeaders(headers),
+            exchange.getParameters());
     exchange.respondWhenDone(
         TopicRetries.runAppends(() -> client.append(entry).thenApply(List::of))
             .thenApply(List::getFirst),
         result ->
             exchange.sendJson(
                 toHttpStatus(result), json -> writeResult(json, client.getClientId(), result)));
+  }
+
+  private static NewEntry addProducerTimestamp(NewEntry entry, Parameters parameters) {
+    return parameters.hasParameter("producer_timestamp")
+        ? entry.withProducerTimestampMs(
+            parameters.getNumber("producer_timestamp", 0, Long.MAX_VALUE))
+        : entry;
   }
 
   private void appendBatch(HttpExchange exchange) {

@@ -30,6 +30,7 @@ final class AtomicBatch {
           ErrorCode.REQUEST_UNDECIDABLE,
           ErrorCode.PAYLOAD_TOO_LARGE,
           ErrorCode.INVALID_ARGUMENT,
+          ErrorCode.UNSUPPORTED_VERSION,
           ErrorCode.UNKNOWN_LOG);
 
   private AtomicBatch() {}

@@ -6,6 +6,7 @@ import io.chainlog.client.NewEntry;
 import io.chainlog.http.server.HttpError;
 import io.chainlog.http.server.Json;
 import io.chainlog.http.server.Parameters;
+import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.Header;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -63,6 +64,7 @@ final class BatchParser {
     long requestId = -1;
     byte[] payload = null;
     List<Header> headers = List.of();
+    long timestampMs = EntryExtension.NO_TIMESTAMP;
     for (String field = parser.nextName(); field != null; field = parser.nextName()) {
       parser.nextToken();
       switch (field) {
@@ -85,6 +87,7 @@ final class BatchParser {
           checkAbsent(payload, "payload and payload_base64");
           payload = readBytes(parser);
         }
+        case "producer_timestamp" -> timestampMs = readNumber(parser, Long.MAX_VALUE);
         case "headers" -> headers = parseHeaders(parser);
         default -> throw HttpError.createInvalidArgument("unknown field '%.40s'".formatted(field));
       }
@@ -94,7 +97,11 @@ final class BatchParser {
       throw HttpError.createInvalidArgument(
           "an entry needs request_id, payload or payload_base64, and log or key");
     }
-    return NewEntry.of(destination, payload).withRequestId(requestId).withHeaders(headers);
+    NewEntry entry =
+        NewEntry.of(destination, payload).withRequestId(requestId).withHeaders(headers);
+    return timestampMs == EntryExtension.NO_TIMESTAMP
+        ? entry
+        : entry.withProducerTimestampMs(timestampMs);
   }
 
   private static List<Header> parseHeaders(JsonParser parser) {

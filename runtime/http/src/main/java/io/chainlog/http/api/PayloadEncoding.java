@@ -36,6 +36,9 @@ public enum PayloadEncoding {
     json.writeNumberProperty("timestamp", entry.getTimestampMs());
     json.writeStringProperty("next_position", entry.getNextPosition().toString());
     EntryExtension extension = entry.getExtension();
+    if (extension.hasProducerTimestamp()) {
+      json.writeNumberProperty("producer_timestamp", extension.producerTimestampMs());
+    }
     if (extension.key() != null) {
       writeBytes(json, "key", extension.key());
     }

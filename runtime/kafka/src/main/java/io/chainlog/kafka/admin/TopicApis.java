@@ -116,7 +116,8 @@ public final class TopicApis {
     }
     return admin
         .findChainLength(topic.replicationFactor())
-        .thenApply(length -> TopicConfigs.createRequest(topic, length, validatesOnly))
+        .thenApply(
+            length -> TopicConfigs.createRequest(exchange.getView(), topic, length, validatesOnly))
         .thenCompose(admin::createTopic);
   }
 
@@ -154,7 +155,7 @@ public final class TopicApis {
       return result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
     }
     List<String> names = resource.configurationKeys();
-    TopicConfigs.describeTopic(topic)
+    TopicConfigs.describeTopic(exchange.getView(), topic)
         .forEach(
             (name, value) -> {
               if (names == null || names.isEmpty() || names.contains(name)) {

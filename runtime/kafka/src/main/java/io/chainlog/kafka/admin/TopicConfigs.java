@@ -1,7 +1,9 @@
 package io.chainlog.kafka.admin;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.protocol.KeyHashType;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.TreeMap;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
 
 /** The mapping between Kafka's topic configuration and a topic's settings. */
 final class TopicConfigs {
@@ -18,16 +21,20 @@ final class TopicConfigs {
   private static final String RETENTION_BYTES = "retention.bytes";
   private static final String MIN_INSYNC_REPLICAS = "min.insync.replicas";
   private static final String KEY_HASH = "key.hash";
+  private static final String TIMESTAMP_TYPE = "message.timestamp.type";
   private static final long UNLIMITED = -1;
-
-  /** Settings that have one possible value. */
-  private static final Map<String, String> FIXED_CONFIGS =
-      Map.of("cleanup.policy", "delete", "message.timestamp.type", "LogAppendTime");
 
   private TopicConfigs() {}
 
-  static Map<String, String> describeTopic(TopicDescriptor topic) {
-    var configs = new TreeMap<>(FIXED_CONFIGS);
+  /** Returns the settings that have one possible value. */
+  private static Map<String, String> getFixedConfigs(ClusterView view) {
+    TimestampType type =
+        view.storesProducerTimestamps() ? TimestampType.CREATE_TIME : TimestampType.LOG_APPEND_TIME;
+    return Map.of("cleanup.policy", "delete", TIMESTAMP_TYPE, type.name);
+  }
+
+  static Map<String, String> describeTopic(ClusterView view, TopicDescriptor topic) {
+    var configs = new TreeMap<>(getFixedConfigs(view));
     configs.put(
         RETENTION_MS, Long.toString(topic.retentionMs() == 0 ? UNLIMITED : topic.retentionMs()));
     configs.put(
@@ -40,10 +47,17 @@ final class TopicConfigs {
 
   /** Throws {@link ApiException} for a setting that the topic would not honor. */
   static AdminRequest.CreateTopic createRequest(
-      CreatableTopic topic, int chainLength, boolean isPreview) {
+      ClusterView view, CreatableTopic topic, int chainLength, boolean isPreview) {
     var configs = new HashMap<String, String>();
     topic.configs().forEach(config -> configs.put(config.name(), String.valueOf(config.value())));
-    FIXED_CONFIGS.forEach(configs::remove);
+    getFixedConfigs(view).forEach(configs::remove);
+    if (TimestampType.CREATE_TIME.name.equals(configs.get(TIMESTAMP_TYPE))) {
+      throw Errors.INVALID_CONFIG.exception(
+          ClusterVersion.formatRefusal(
+              TIMESTAMP_TYPE + "=CreateTime",
+              ClusterVersion.RELEASE_1_2,
+              view.getClusterVersion()));
+    }
     AdminRequest.CreateTopic request;
     try {
       request =
@@ -67,7 +81,7 @@ final class TopicConfigs {
               .formatted(
                   configs,
                   List.of(RETENTION_MS, RETENTION_BYTES, MIN_INSYNC_REPLICAS, KEY_HASH),
-                  new TreeMap<>(FIXED_CONFIGS)));
+                  new TreeMap<>(getFixedConfigs(view))));
     }
     return request;
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.TopicDescriptor;
@@ -35,6 +36,7 @@ public final class ClusterView {
   private final long clusterId;
   private final String localNodeId;
   private final boolean isCurrent;
+  private final int clusterVersion;
   private final boolean hasHadLog;
   private final Map<String, TopicDescriptor> topics = new TreeMap<>();
   private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
@@ -58,7 +60,8 @@ public final class ClusterView {
       IntFunction<@Nullable ChainConfiguration> chainFinder,
       Function<String, @Nullable NodeDescriptor> nodeFinder,
       LocalReplicas localReplicas,
-      boolean hasHadLog) {}
+      boolean hasHadLog,
+      int clusterVersion) {}
 
   /** {@code isCurrent} says whether the local node has contact with the controllers. */
   public ClusterView(long clusterId, String localNodeId, boolean isCurrent, Table table) {
@@ -67,6 +70,7 @@ public final class ClusterView {
     this.isCurrent = isCurrent;
     localReplicas = table.localReplicas();
     hasHadLog = table.hasHadLog();
+    clusterVersion = table.clusterVersion();
     // Tools contact every listed broker, so a failed node must disappear with its memberships.
     var nodeIds = new TreeSet<>(Set.of(localNodeId));
     for (TopicDescriptor topic : table.topics()) {
@@ -110,6 +114,18 @@ public final class ClusterView {
   /** Returns whether the cluster has a topic or has deleted one. */
   public boolean hasHadLog() {
     return hasHadLog;
+  }
+
+  public int getClusterVersion() {
+    return clusterVersion;
+  }
+
+  /**
+   * A gateway of cluster version 3 drops producer timestamps. Records would alternate between both
+   * kinds of time as leaders change, and a stream processor would discard many as late.
+   */
+  public boolean storesProducerTimestamps() {
+    return clusterVersion >= ClusterVersion.RELEASE_1_2;
   }
 
   public List<Broker> getBrokers() {

@@ -1,7 +1,6 @@
 package io.chainlog.kafka.data;
 
 import io.chainlog.client.ChainlogClient;
-import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.cluster.TopicDescriptor;
@@ -9,7 +8,6 @@ import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
-import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.security.Permissions;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -66,7 +64,6 @@ public final class ListOffsetsApi {
     TopicDescriptor topic = exchange.checkLeadership(log);
     exchange.getView().checkLeaderEpoch(log, request.currentLeaderEpoch());
     exchange.checkFirstMention(log);
-    ChainlogClient client = cluster.getClient();
     if (timestampMs == LATEST || timestampMs == EARLIEST) {
       return findBound(
           log,
@@ -77,42 +74,7 @@ public final class ListOffsetsApi {
     if (timestampMs < 0) {
       throw Errors.UNSUPPORTED_VERSION.exception();
     }
-    return client
-        .findOffsetByTime(log, timestampMs)
-        // Kafka defines the answer as the first retained record, whatever was deleted before it.
-        .exceptionallyCompose(
-            failure ->
-                ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_TRIMMED
-                    ? client.getOffsetRange(log).thenApply(LogRange::startOffset)
-                    : CompletableFuture.failedFuture(failure))
-        .thenCompose(offset -> describeFirstRecord(log, offset, timestampMs));
-  }
-
-  private CompletableFuture<ListOffsetsPartitionResponse> describeFirstRecord(
-      LogName log, long offset, long timestampMs) {
-    return cluster
-        .getClient()
-        .read(log, offset, 1)
-        .thenApply(
-            result ->
-                result.entries().stream()
-                    .filter(entry -> entry.getTimestampMs() >= timestampMs)
-                    .map(
-                        entry ->
-                            new ListOffsetsPartitionResponse()
-                                .setOffset(entry.getOffset())
-                                .setTimestamp(entry.getTimestampMs()))
-                    .findFirst()
-                    .orElseGet(ListOffsetsPartitionResponse::new))
-        // Lost records may be as late as the time, so the consumer's fetch must report the loss.
-        .exceptionallyCompose(
-            failure ->
-                ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_LOST
-                    ? CompletableFuture.completedFuture(
-                        new ListOffsetsPartitionResponse()
-                            .setOffset(offset)
-                            .setTimestamp(timestampMs))
-                    : CompletableFuture.failedFuture(failure));
+    return new TimeSearch(cluster.getClient(), log, timestampMs).findFirstRecord();
   }
 
   /**

@@ -66,6 +66,8 @@ public final class ProduceApi {
     }
   }
 
+  private record StoredBatch(long offset, boolean hasCreateTime) {}
+
   private final ClusterAccess cluster;
   private final MemoryGate memory;
   private final ProducePolicy policy;
@@ -141,7 +143,7 @@ public final class ProduceApi {
     MemoryRecords records =
         partition.records() instanceof MemoryRecords present ? present : MemoryRecords.EMPTY;
     var log = new LogName(topic, partition.index());
-    CompletableFuture<Long> result =
+    CompletableFuture<StoredBatch> result =
         requestBytes > MAX_REQUEST_ENTRY_BYTES
                 && (acks == 0 || exchange.getProfile().repeatsWholeRequest())
             ? deferBatch(exchange, log, records, acks)
@@ -149,9 +151,9 @@ public final class ProduceApi {
     earlierBatches = CompletableFuture.allOf(earlierBatches, result);
     return result
         .thenCompose(
-            offset ->
-                fetchAppendTime(exchange.getView(), log, offset)
-                    .thenApply(response.setBaseOffset(offset)::setLogAppendTimeMs))
+            stored ->
+                fetchAppendTime(exchange.getView(), log, stored)
+                    .thenApply(response.setBaseOffset(stored.offset())::setLogAppendTimeMs))
         .exceptionally(
             failure -> {
               Errors error = ProduceErrors.convertFailure(failure);
@@ -176,7 +178,7 @@ public final class ProduceApi {
   }
 
   /** After a refusal, the client would send nothing again, or all and reach the limit each time. */
-  private CompletableFuture<Long> deferBatch(
+  private CompletableFuture<StoredBatch> deferBatch(
       KafkaExchange exchange, LogName log, MemoryRecords records, short acks) {
     MemoryRecords copy =
         MemoryRecords.readableRecords(
@@ -198,7 +200,7 @@ public final class ProduceApi {
     getStreams(channel).values().forEach(stream -> stream.getOrder().forgetLastBatch());
   }
 
-  private CompletableFuture<Long> appendBatch(
+  private CompletableFuture<StoredBatch> appendBatch(
       KafkaExchange exchange, LogName log, MemoryRecords records, short acks) {
     Principal principal = exchange.getPrincipal();
     principal.checkAction(Permissions.Action.APPEND, log.topic());
@@ -211,10 +213,23 @@ public final class ProduceApi {
     }
     TopicDescriptor topic = exchange.getView().checkPartition(log);
     exchange.checkFirstMention(log);
-    ProducedBatch batch = parseBatch(exchange.getChannel(), records);
-    DefaultRecordBatch header = batch.getHeader();
+    ProducedBatch batch = parseBatch(exchange, records);
     var key =
-        new StreamKey(principal.userName(), header.producerId(), topic.topicId(), log.index());
+        new StreamKey(
+            principal.userName(), batch.getHeader().producerId(), topic.topicId(), log.index());
+    boolean hasCreateTime = batch.hasCreateTime();
+    return submitBatch(exchange, topic, key, batch, acks)
+        .thenApply(offset -> new StoredBatch(offset, hasCreateTime));
+  }
+
+  private CompletableFuture<Long> submitBatch(
+      KafkaExchange exchange,
+      TopicDescriptor topic,
+      StreamKey key,
+      ProducedBatch batch,
+      short acks) {
+    DefaultRecordBatch header = batch.getHeader();
+    var log = new LogName(topic.name(), key.partition());
     if (acks == 0 && !header.hasProducerId()) {
       return appendUnacknowledgedBatch(exchange, topic, key, batch);
     }
@@ -303,9 +318,15 @@ public final class ProduceApi {
   }
 
   /** A native acknowledgement has no time. A slow disk must not withhold the response. */
-  private CompletableFuture<Long> fetchAppendTime(ClusterView view, LogName log, long offset) {
+  private CompletableFuture<Long> fetchAppendTime(
+      ClusterView view, LogName log, StoredBatch batch) {
+    if (batch.hasCreateTime()) {
+      // Clients would report an append time as their records' timestamp.
+      return CompletableFuture.completedFuture(DefaultRecordBatch.NO_TIMESTAMP);
+    }
     int logId = view.checkPartition(log).logIds().get(log.index());
-    CompletableFuture<Long> timestampMs = view.getLocalReplicas().fetchAppendTime(logId, offset);
+    CompletableFuture<Long> timestampMs =
+        view.getLocalReplicas().fetchAppendTime(logId, batch.offset());
     CompletableFuture<Boolean> timeout = cluster.startTimer(APPEND_TIME_TIMEOUT_MS);
     var _ = timestampMs.thenRun(() -> timeout.complete(false));
     return timeout.thenApply(_ -> timestampMs.getNow(-1L));
@@ -332,11 +353,11 @@ public final class ProduceApi {
   }
 
   /** A corrupt batch is retried and has no known sequence, so it invalidates each BatchOrder. */
-  private static ProducedBatch parseBatch(Channel channel, MemoryRecords records) {
+  private static ProducedBatch parseBatch(KafkaExchange exchange, MemoryRecords records) {
     try {
-      return ProducedBatch.parseBatch(records);
+      return ProducedBatch.parseBatch(records, exchange.getView().storesProducerTimestamps());
     } catch (CorruptRecordException e) {
-      forgetLastBatches(channel);
+      forgetLastBatches(exchange.getChannel());
       throw e;
     }
   }

@@ -32,6 +32,7 @@ final class ProduceErrors {
       case REQUEST_ID_REUSED -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
       case INVALID_ARGUMENT -> Errors.INVALID_RECORD;
       case UNKNOWN_TOPIC, UNKNOWN_LOG -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+      // This includes UNSUPPORTED_VERSION from a head that has yet to learn of a finalized upgrade.
       default -> Errors.REQUEST_TIMED_OUT;
     };
   }

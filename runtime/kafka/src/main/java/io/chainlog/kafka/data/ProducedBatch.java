@@ -19,14 +19,16 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
 final class ProducedBatch {
   private final DefaultRecordBatch header;
   private final ByteBuffer records;
+  private final boolean keepsTimestamps;
 
-  private ProducedBatch(DefaultRecordBatch header, ByteBuffer records) {
+  private ProducedBatch(DefaultRecordBatch header, ByteBuffer records, boolean keepsTimestamps) {
     this.header = header;
     this.records = records;
+    this.keepsTimestamps = keepsTimestamps;
   }
 
   /** Verifies the batch's header and checksum, without decompressing it. */
-  static ProducedBatch parseBatch(MemoryRecords input) {
+  static ProducedBatch parseBatch(MemoryRecords input, boolean keepsTimestamps) {
     if (!(input.firstBatch() instanceof DefaultRecordBatch header)
         || header.sizeInBytes() != input.sizeInBytes()) {
       throw Errors.INVALID_RECORD.exception(
@@ -43,11 +45,18 @@ final class ProducedBatch {
     }
     ByteBuffer bytes = input.buffer();
     return new ProducedBatch(
-        header, bytes.position(bytes.position() + DefaultRecordBatch.RECORD_BATCH_OVERHEAD));
+        header,
+        bytes.position(bytes.position() + DefaultRecordBatch.RECORD_BATCH_OVERHEAD),
+        keepsTimestamps);
   }
 
   DefaultRecordBatch getHeader() {
     return header;
+  }
+
+  /** Returns whether consumers get the first record with its own timestamp. */
+  boolean hasCreateTime() {
+    return keepsTimestamps && header.baseTimestamp() != DefaultRecordBatch.NO_TIMESTAMP;
   }
 
   /**
@@ -66,7 +75,10 @@ final class ProducedBatch {
       for (int index = 0; index < header.countOrNull(); index++) {
         checkHeaderBytes(input);
         byte[] entry =
-            convertRecord(DefaultRecord.readFrom(input, 0, 0, 0, null), clientId, keyChecker);
+            convertRecord(
+                DefaultRecord.readFrom(input, 0, header.baseTimestamp(), 0, null),
+                clientId,
+                keyChecker);
         if (entries.size() + entry.length > maxBytes) {
           throw Errors.MESSAGE_TOO_LARGE.exception(
               "the batch's entries exceed maxBytes=" + maxBytes);
@@ -108,7 +120,7 @@ final class ProducedBatch {
     input.position(input.position() + byteCount);
   }
 
-  private static byte[] convertRecord(
+  private byte[] convertRecord(
       DefaultRecord record, byte[] clientId, ProducePolicy.KeyChecker keyChecker) {
     byte[] key = record.hasKey() ? copyBytes(record.key()) : null;
     keyChecker.checkKey(key);
@@ -119,9 +131,17 @@ final class ProducedBatch {
                 .map(header -> new Header(header.key(), header.value()))
                 .toList();
     byte[] payload = record.hasValue() ? copyBytes(record.value()) : new byte[0];
+    long timestampMs = keepsTimestamps ? record.timestamp() : EntryExtension.NO_TIMESTAMP;
+    if (timestampMs < DefaultRecordBatch.NO_TIMESTAMP) {
+      throw Errors.INVALID_TIMESTAMP.exception(
+          "a record has the negative timestamp=" + timestampMs);
+    }
     try {
       return EntryFormat.encodeEntry(
-          clientId, 0, payload, new EntryExtension(key, headers, !record.hasValue(), 0));
+          clientId,
+          0,
+          payload,
+          new EntryExtension(key, headers, !record.hasValue(), 0, timestampMs));
     } catch (IllegalArgumentException e) {
       throw Errors.MESSAGE_TOO_LARGE.exception(e.getMessage());
     }

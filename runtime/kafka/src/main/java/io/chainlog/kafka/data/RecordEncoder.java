@@ -13,7 +13,10 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
-/** Converts entries to uncompressed Kafka record batches, one for each run of equal timestamps. */
+/**
+ * Converts entries to uncompressed Kafka record batches, one for each run of equal append times and
+ * timestamp types.
+ */
 final class RecordEncoder {
   /** More than the length fields and deltas of one record. */
   private static final int RECORD_OVERHEAD_BYTES = 20;
@@ -37,10 +40,21 @@ final class RecordEncoder {
           appendRecord(batch, entries.get(index++));
         } while (index < entries.size()
             && entries.get(index).getTimestampMs() == first.getTimestampMs()
+            && getTimestampType(entries.get(index)) == getTimestampType(first)
             && fitsLimit(output, entries.get(index), maxBytes));
       }
     }
     return MemoryRecords.readableRecords(output.buffer().flip());
+  }
+
+  static long getRecordTimestampMs(LogEntry entry) {
+    return entry.getProducerTimestampMs().orElse(entry.getTimestampMs());
+  }
+
+  private static TimestampType getTimestampType(LogEntry entry) {
+    return entry.getProducerTimestampMs().isPresent()
+        ? TimestampType.CREATE_TIME
+        : TimestampType.LOG_APPEND_TIME;
   }
 
   private static boolean fitsLimit(ByteBufferOutputStream output, LogEntry entry, int maxBytes) {
@@ -53,7 +67,7 @@ final class RecordEncoder {
         output,
         DefaultRecordBatch.MAGIC_VALUE_V2,
         Compression.NONE,
-        TimestampType.LOG_APPEND_TIME,
+        getTimestampType(first),
         first.getOffset(),
         first.getTimestampMs(),
         DefaultRecordBatch.NO_PRODUCER_ID,
@@ -74,7 +88,7 @@ final class RecordEncoder {
             new RecordHeader(
                 extension.headers().get(index).name(), extension.headers().get(index).value()));
     batch.append(
-        entry.getTimestampMs(),
+        getRecordTimestampMs(entry),
         extension.key() == null ? null : ByteBuffer.wrap(extension.key()),
         extension.hasNullValue() ? null : entry.getPayloadBuffer(),
         headers);

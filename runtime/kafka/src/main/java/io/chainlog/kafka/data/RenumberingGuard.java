@@ -6,6 +6,7 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.ErrorCode;
@@ -215,9 +216,14 @@ final class RenumberingGuard {
     if (stored.getPayloadLength() != EntryFormat.getPayloadLength(entries, 0)) {
       return false;
     }
+    // Around the finalization of an upgrade, only one copy of a record may have its timestamp.
+    long timestampMs = EntryFormat.getProducerTimestampMs(entries, 0);
+    EntryExtension extension = stored.getExtension();
+    if (timestampMs == EntryExtension.NO_TIMESTAMP || !extension.hasProducerTimestamp()) {
+      extension = extension.withProducerTimestampMs(timestampMs);
+    }
     byte[] encoded =
-        EntryFormat.encodeEntry(
-            clientId.getBytes(UTF_8), 0, stored.getPayload(), stored.getExtension());
+        EntryFormat.encodeEntry(clientId.getBytes(UTF_8), 0, stored.getPayload(), extension);
     return Arrays.equals(
         encoded, 0, encoded.length, entries, 0, EntryFormat.getEntryLength(entries, 0));
   }

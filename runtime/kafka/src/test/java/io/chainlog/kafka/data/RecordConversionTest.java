@@ -23,6 +23,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -35,29 +36,22 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class RecordConversionTest {
   private static final int MAX_BYTES = 1 << 20;
+  private static final long APPEND_TIME_MS = 9;
   private static final SimpleRecord[] RECORDS = {
     new SimpleRecord(
         5,
         "key".getBytes(UTF_8),
         "value".getBytes(UTF_8),
         new RecordHeader[] {new RecordHeader("a", new byte[1]), new RecordHeader("a", null)}),
-    new SimpleRecord(5, new byte[0], (byte[]) null),
-    new SimpleRecord(5, null, new byte[0])
+    new SimpleRecord(Long.MAX_VALUE, new byte[0], (byte[]) null),
+    new SimpleRecord(0, null, new byte[0])
   };
 
   @ParameterizedTest
   @EnumSource
   void returnsEveryRecordUnchanged(CompressionType type) {
     byte[] entries = convertBatch(MemoryRecords.withRecords(Compression.of(type).build(), RECORDS));
-    byte[] bytes =
-        ByteBuffer.allocate(RecordBatch.HEADER_BYTES + entries.length)
-            .put(RecordBatch.HEADER_BYTES, entries)
-            .array();
-    RecordBatch batch = RecordBatch.sealBatch(bytes, RECORDS.length, 1, 40, 5);
-    List<LogEntry> stored =
-        LongStream.range(40, 43)
-            .mapToObj(offset -> new LogEntry(batch, batch.findEntryIndex(offset), offset))
-            .toList();
+    List<LogEntry> stored = storeEntries(entries);
 
     MemoryRecords fetched = RecordEncoder.encodeRecords(stored, 1, MAX_BYTES);
 
@@ -68,6 +62,34 @@ class RecordConversionTest {
         .extracting(record -> record.offset())
         .containsExactly(40L, 41L, 42L);
     assertThat(RecordEncoder.encodeRecords(stored, 1, 1).records()).hasSize(1);
+  }
+
+  @Test
+  void returnsTheAppendTimeOfRecordsWithoutATimestamp() {
+    MemoryRecords records =
+        MemoryRecords.withRecords(
+            Compression.NONE, RECORDS[0], new SimpleRecord(new byte[1]), RECORDS[2]);
+
+    MemoryRecords fetched =
+        RecordEncoder.encodeRecords(storeEntries(convertBatch(records)), 1, MAX_BYTES);
+
+    assertThat(fetched.records())
+        .extracting(record -> record.timestamp())
+        .containsExactly(5L, APPEND_TIME_MS, 0L);
+    assertThat(fetched.batches())
+        .extracting(batch -> batch.timestampType())
+        .containsExactly(
+            TimestampType.CREATE_TIME, TimestampType.LOG_APPEND_TIME, TimestampType.CREATE_TIME);
+  }
+
+  @Test
+  void dropsTimestampsBeforeAnUpgradeIsFinalized() {
+    byte[] entries =
+        ProducedBatch.parseBatch(
+                MemoryRecords.withRecords(Compression.NONE, RECORDS), /* keepsTimestamps= */ false)
+            .convertRecords(new byte[] {'c'}, _ -> {}, MAX_BYTES);
+
+    assertThat(storeEntries(entries)).allMatch(entry -> entry.getProducerTimestampMs().isEmpty());
   }
 
   @ParameterizedTest
@@ -141,7 +163,20 @@ class RecordConversionTest {
     }
   }
 
+  /** Returns three entries from offset 40. */
+  private static List<LogEntry> storeEntries(byte[] entries) {
+    byte[] bytes =
+        ByteBuffer.allocate(RecordBatch.HEADER_BYTES + entries.length)
+            .put(RecordBatch.HEADER_BYTES, entries)
+            .array();
+    RecordBatch batch = RecordBatch.sealBatch(bytes, RECORDS.length, 1, 40, APPEND_TIME_MS);
+    return LongStream.range(40, 43)
+        .mapToObj(offset -> new LogEntry(batch, batch.findEntryIndex(offset), offset))
+        .toList();
+  }
+
   private static byte[] convertBatch(MemoryRecords records) {
-    return ProducedBatch.parseBatch(records).convertRecords(new byte[] {'c'}, _ -> {}, MAX_BYTES);
+    return ProducedBatch.parseBatch(records, /* keepsTimestamps= */ true)
+        .convertRecords(new byte[] {'c'}, _ -> {}, MAX_BYTES);
   }
 }

@@ -65,10 +65,22 @@ final class RequestDispatcher {
       }
       TopicDescriptor topic = core.getTable().findTopicOfLog(logId);
       if (topic != null && topic.name().equals(TopicNames.CHECKPOINTS)) {
-        append.setViolation(findCheckpointViolation(append, topic));
+        String violation = findCheckpointViolation(append, topic);
+        if (violation != null) {
+          append.setViolation(new AppendView.Violation(ErrorCode.INVALID_ARGUMENT, violation));
+        }
       } else if (topic != null) {
         client.addAppendableLog(logId);
       }
+    }
+    int clusterVersion = core.getTable().getClusterVersion();
+    if (clusterVersion < ClusterVersion.RELEASE_1_2 && append.hasProducerTimestamp()) {
+      // Nodes of that version would serve the entry without its timestamp.
+      append.setViolation(
+          new AppendView.Violation(
+              ErrorCode.UNSUPPORTED_VERSION,
+              ClusterVersion.formatRefusal(
+                  "a producer timestamp", ClusterVersion.RELEASE_1_2, clusterVersion)));
     }
     core.handleAppend(client, append);
   }

@@ -24,6 +24,7 @@ import io.chainlog.protocol.Header;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -70,6 +71,12 @@ public final class AppendCommand implements Callable<Integer> {
       paramLabel = "NAME=VALUE",
       description = "Store this header with each entry. Repeatable.")
   List<String> headers = new ArrayList<>();
+
+  @Option(
+      names = "--producer-timestamp",
+      paramLabel = "TIME",
+      description = "Store this time of the events: 2027-01-31T08:00:00Z, or an age such as 15m.")
+  @Nullable Instant producerTime;
 
   @Option(names = "--raw", description = "Keep carriage returns and a byte order mark.")
   boolean isRaw;
@@ -129,7 +136,20 @@ public final class AppendCommand implements Callable<Integer> {
     return EntryExtension.EMPTY
         .withKey(key == null ? null : key.getBytes(UTF_8))
         .withHeaders(headers.stream().map(Header::parseHeader).toList())
+        .withProducerTimestampMs(getProducerTimestampMs())
         .withProducerId(mayCollide ? AutomaticRequestIds.chooseProducerId(new SecureRandom()) : 0);
+  }
+
+  private long getProducerTimestampMs() {
+    if (producerTime == null) {
+      return EntryExtension.NO_TIMESTAMP;
+    }
+    if (producerTime.isBefore(Instant.EPOCH)
+        || producerTime.isAfter(Instant.ofEpochMilli(Long.MAX_VALUE))) {
+      throw new UsageException(
+          "--producer-timestamp %s is before 1970 or too large".formatted(producerTime));
+    }
+    return producerTime.toEpochMilli();
   }
 
   private LogName resolveLog(TopicLayout layout, Target target) {

@@ -1,0 +1,106 @@
+package io.chainlog.kafka.data;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
+import io.chainlog.protocol.ErrorCode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+
+/**
+ * Finds the first record whose Kafka timestamp is at or after a time. Only append times have an
+ * index. A record is created before it is appended, so the search scans from that append time.
+ */
+final class TimeSearch {
+  /**
+   * How far a producer's clock may be ahead of the head's, and the most entries scanned for that.
+   */
+  private static final long MAX_CLOCK_SKEW_MS = 1000;
+
+  private static final int MAX_SKEWED_ENTRY_COUNT = 10_000;
+
+  /** A node ends a read at 1 MiB. The result of a longer scan is early, and so skips no record. */
+  private static final int MAX_READ_COUNT = 16;
+
+  private static final int MAX_ENTRIES_PER_READ = 10_000;
+
+  private final ChainlogClient client;
+  private final LogName log;
+  private final long timestampMs;
+
+  TimeSearch(ChainlogClient client, LogName log, long timestampMs) {
+    this.client = client;
+    this.log = log;
+    this.timestampMs = timestampMs;
+  }
+
+  CompletableFuture<ListOffsetsPartitionResponse> findFirstRecord() {
+    return findAppendOffset(Math.max(0, timestampMs - MAX_CLOCK_SKEW_MS))
+        .thenCompose(
+            skewedOffset ->
+                findAppendOffset(timestampMs)
+                    .thenCompose(
+                        appendOffset ->
+                            scanRecords(
+                                Math.max(skewedOffset, appendOffset - MAX_SKEWED_ENTRY_COUNT),
+                                appendOffset,
+                                MAX_READ_COUNT)));
+  }
+
+  /** Kafka's search considers the retained records, whatever was deleted before them. */
+  private CompletableFuture<Long> findAppendOffset(long appendTimeMs) {
+    return client
+        .findOffsetByTime(log, appendTimeMs)
+        .exceptionallyCompose(
+            failure ->
+                ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_TRIMMED
+                    ? client.getOffsetRange(log).thenApply(LogRange::startOffset)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Only reads from {@code appendOffset} on count against {@code readCount}. */
+  private CompletableFuture<ListOffsetsPartitionResponse> scanRecords(
+      long offset, long appendOffset, int readCount) {
+    if (readCount == 0) {
+      return createResponse(offset, timestampMs);
+    }
+    return client
+        .read(log, offset, MAX_ENTRIES_PER_READ)
+        .thenCompose(
+            result ->
+                searchEntries(
+                    result.entries(), appendOffset, readCount - (offset < appendOffset ? 0 : 1)))
+        .exceptionallyCompose(
+            failure -> {
+              if (ChainlogException.findErrorCode(failure) != ErrorCode.OFFSET_LOST) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              // Lost records may be as late as the time, so the consumer's fetch must report them.
+              return offset < appendOffset
+                  ? scanRecords(appendOffset, appendOffset, readCount)
+                  : createResponse(offset, timestampMs);
+            });
+  }
+
+  private CompletableFuture<ListOffsetsPartitionResponse> searchEntries(
+      List<LogEntry> entries, long appendOffset, int readCount) {
+    for (LogEntry entry : entries) {
+      long recordTimestampMs = RecordEncoder.getRecordTimestampMs(entry);
+      if (recordTimestampMs >= timestampMs) {
+        return createResponse(entry.getOffset(), recordTimestampMs);
+      }
+    }
+    return entries.isEmpty()
+        ? CompletableFuture.completedFuture(new ListOffsetsPartitionResponse())
+        : scanRecords(entries.getLast().getOffset() + 1, appendOffset, readCount);
+  }
+
+  private static CompletableFuture<ListOffsetsPartitionResponse> createResponse(
+      long offset, long recordTimestampMs) {
+    return CompletableFuture.completedFuture(
+        new ListOffsetsPartitionResponse().setOffset(offset).setTimestamp(recordTimestampMs));
+  }
+}
