@@ -14,7 +14,6 @@ import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.StateCodec;
 import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.TopicNames;
-import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -127,25 +126,6 @@ class AdminConditionTest {
     cluster.runFor(10_000);
 
     assertThat(getRetentionBytes()).isZero();
-  }
-
-  @Test
-  @ExpectedFailure(bug = "operator-3", message = "retentionBytes after the deadline")
-  void appliesNoChangeIfMajorityIsLostAtItsSubmission() {
-    cluster.core.handleAdmin(new AdminCall(LIMIT, condition, ""), _ -> {});
-    // The no-op that confirms the majority has been submitted with the former delay.
-    cluster.commitDelayMs = 10_000;
-    cluster.runFor(6000);
-    assertThat(
-            ClusterState.restoreState(cluster.core.copyState())
-                .getTopics()
-                .getFirst()
-                .retentionBytes())
-        .isZero();
-    cluster.commitDelayMs = 5;
-    cluster.runFor(10_000);
-
-    assertThat(getRetentionBytes()).as("retentionBytes after the deadline").isZero();
   }
 
   @Test

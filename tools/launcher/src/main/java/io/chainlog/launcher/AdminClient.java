@@ -52,12 +52,19 @@ public final class AdminClient {
 
   /** Sends a change that fails if an operator has changed its subject after {@code base}. */
   public AdminResponse.Result sendChange(AdminRequest request, AdminResponse.Revision base) {
-    var condition =
-        new AdminCondition(
-            new SecureRandom().nextLong(1, 1L << 53),
-            base.revision(),
-            base.timeMs() + (timeout.isZero() ? SINGLE_ATTEMPT_DEADLINE_MS : timeout.toMillis()));
+    return sendChange(request, createCondition(base));
+  }
+
+  public AdminResponse.Result sendChange(AdminRequest request, AdminCondition condition) {
     return sendJson(AdminJson.encodeRequest(request, condition), AdminResponse.Result.class);
+  }
+
+  /** Returns a condition with a new request id, and a deadline at this client's timeout. */
+  public AdminCondition createCondition(AdminResponse.Revision base) {
+    return new AdminCondition(
+        new SecureRandom().nextLong(1, 1L << 53),
+        base.revision(),
+        base.timeMs() + (timeout.isZero() ? SINGLE_ATTEMPT_DEADLINE_MS : timeout.toMillis()));
   }
 
   private <T extends AdminResponse> T sendJson(String json, Class<T> responseType) {

@@ -22,7 +22,7 @@ public final class AdminHistory {
   private static final int MAX_RECORDED_EFFECTS = 8;
 
   /** An adoption depends on every other subject, and can change it. */
-  private static final String ADOPTION_SUBJECT =
+  static final String ADOPTION_SUBJECT =
       AdminJson.formatSubject(new AdminRequest.AdoptNodeState(List.of(), false));
 
   private final ClusterState state;
@@ -41,9 +41,17 @@ public final class AdminHistory {
     String json = AdminJson.encodeJson(call.request());
     List<AdminChange> history = state.getAdminChanges();
     for (AdminChange change : history) {
-      if (condition.requestId() != 0
-          && change.requestId() == condition.requestId()
-          && change.request().equals(json)) {
+      if (condition.requestId() == 0 || change.requestId() != condition.requestId()) {
+        continue;
+      }
+      if (ChangeCancellation.isCancellation(change)) {
+        return AdminOutcome.createAnswer(
+            AdminException.rejectState(
+                    "the request was not applied, because revision %d has cancelled it"
+                        .formatted(change.revision()))
+                .toResponse());
+      }
+      if (change.request().equals(json)) {
         return AdminOutcome.createAnswer(new AdminResponse.Result(true, change.effects()));
       }
     }
@@ -55,6 +63,9 @@ public final class AdminHistory {
                   ClusterVersion.formatRefusal(
                       unmet.name(), unmet.version(), state.getClusterVersion()))
               .toResponse());
+    }
+    if (call.request() instanceof AdminRequest.CancelChange cancel) {
+      return ChangeCancellation.cancelChange(cancel, call.credentialId(), state, timeMs, isHalted);
     }
     AdminOutcome outcome = planner.apply(call.request());
     if (outcome.changes().isEmpty()

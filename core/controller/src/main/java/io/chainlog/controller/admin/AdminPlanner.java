@@ -142,7 +142,10 @@ public final class AdminPlanner {
       case AdminRequest.Rebalance rebalance -> rebalanceReplicas(rebalance.preview(), placement);
       case AdminRequest.AdoptNodeState _ ->
           throw AdminException.rejectState("no node knows more than the controllers");
-      case AdminRequest.GetStatus _, AdminRequest.GetRevision _, AdminRequest.GetHistory _ ->
+      case AdminRequest.GetStatus _,
+          AdminRequest.GetRevision _,
+          AdminRequest.GetHistory _,
+          AdminRequest.CancelChange _ ->
           throw AdminException.rejectArgument(
               request.getClass().getSimpleName() + " does not change the chain table");
     };

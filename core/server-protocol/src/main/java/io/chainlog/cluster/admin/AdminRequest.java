@@ -30,6 +30,13 @@ public sealed interface AdminRequest {
   /** Answered by {@link AdminResponse.History}. */
   record GetHistory() implements AdminRequest {}
 
+  /**
+   * Makes sure that a change whose outcome is unknown is not applied from now on. The {@link
+   * AdminResponse.Result} is final, and is {@code applied} exactly if that change was.
+   */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record CancelChange(ChangeId change) implements AdminRequest {}
+
   /** Deletes a topic and all its entries. Its log ids are never used again. */
   record DeleteTopic(String topic, boolean preview) implements AdminRequest {}
 

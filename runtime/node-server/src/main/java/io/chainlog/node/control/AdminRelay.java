@@ -135,7 +135,8 @@ public final class AdminRelay {
           permissions.allowsActionOnAllTopics(Action.READ);
       case AdminRequest.CreateTopic create ->
           permissions.allowsAction(Action.ADMIN, create.topic());
-      case AdminRequest.GetRevision _ -> permissions.actions().contains(Action.ADMIN);
+      case AdminRequest.GetRevision _, AdminRequest.CancelChange _ ->
+          permissions.actions().contains(Action.ADMIN);
       case AdminRequest.DeleteTopic delete ->
           permissions.allowsAction(Action.ADMIN, delete.topic());
       case AdminRequest.SetRetention set -> permissions.allowsAction(Action.ADMIN, set.topic());

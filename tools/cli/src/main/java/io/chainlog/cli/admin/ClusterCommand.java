@@ -11,6 +11,7 @@ import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ChangeId;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
@@ -195,6 +196,21 @@ public final class ClusterCommand {
             .sendRequest(new AdminRequest.GetHistory(), AdminResponse.History.class)
             .changes();
     output.printResults(changes, () -> StatusText.formatHistory(changes));
+  }
+
+  @Command(
+      name = "cancel-change",
+      description = "Cancel a change with an unknown outcome, or report that it was applied.")
+  void cancelChange(
+      @Parameters(paramLabel = "CHANGE_ID", description = "From the failed command's error.")
+          String changeId,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    record Outcome(boolean applied, List<String> effects) {}
+    var request = new AdminRequest.CancelChange(ChangeId.parseId(changeId));
+    AdminResponse.Result result =
+        connection.connectAdmin().sendRequest(request, AdminResponse.Result.class);
+    output.printResult(new Outcome(result.applied(), result.effects()), result::effects);
   }
 
   @Command(

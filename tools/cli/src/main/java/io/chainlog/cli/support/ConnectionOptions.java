@@ -3,8 +3,10 @@ package io.chainlog.cli.support;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientOptions;
+import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ChangeId;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.launcher.AdminClient;
 import io.chainlog.launcher.AdminRequestException;
@@ -113,9 +115,11 @@ public final class ConnectionOptions {
     var base =
         new AdminResponse.Revision(
             Objects.requireNonNullElse(baseRevision, current.revision()), current.timeMs());
+    AdminCondition condition = admin.createCondition(base);
+    var changeId = new ChangeId(current.revision(), condition.requestId());
     AdminResponse.Result result;
     try {
-      result = admin.sendChange(request, base);
+      result = admin.sendChange(request, condition);
       // These previews can take a revision, and must print the new one.
       if ((request instanceof AdminRequest.AcceptDataLoss loss && loss.preview())
           || (request instanceof AdminRequest.AdoptNodeState adoption && adoption.preview())
@@ -127,12 +131,12 @@ public final class ConnectionOptions {
       }
     } catch (AdminRequestException exception) {
       throw exception.getCode() == AdminResponse.Code.UNAVAILABLE
-          ? reportUnknownOutcome(exception)
+          ? reportUnknownOutcome(request, changeId, exception)
           : exception;
     } catch (ChainlogException exception) {
       throw exception.getErrorCode() == ErrorCode.PERMISSION_DENIED
           ? exception
-          : reportUnknownOutcome(exception);
+          : reportUnknownOutcome(request, changeId, exception);
     }
     List<String> effects =
         Stream.concat(result.effects().stream(), furtherEffects.stream()).toList();
@@ -140,12 +144,19 @@ public final class ConnectionOptions {
         new AdminResponse.Result(result.applied(), effects), base.revision(), output);
   }
 
-  private RuntimeException reportUnknownOutcome(RuntimeException failure) {
+  private RuntimeException reportUnknownOutcome(
+      AdminRequest request, ChangeId changeId, RuntimeException failure) {
+    // Raft changes its members before the history records that, so no cancellation can stop it.
+    String advice =
+        request instanceof AdminRequest.ReplaceController
+            ? "repeat the command until it succeeds"
+            : "for a final answer, run: chainlog cluster cancel-change " + changeId.formatId();
     return findOptionValue("--yes") instanceof Boolean isConfirmed && !isConfirmed
         ? failure
         : new CommandException(
             failure.getMessage()
-                + "; the outcome is unknown, and the change may still be applied; see 'chainlog cluster history'");
+                + "; the outcome is unknown, and the change may still be applied; "
+                + advice);
   }
 
   private @Nullable Object findOptionValue(String name) {
