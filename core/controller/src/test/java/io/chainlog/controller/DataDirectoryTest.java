@@ -126,13 +126,12 @@ class DataDirectoryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "t34-4", message = "may be a copy")
   void admitsMovedSoleMemberThatShutDownUnderEarlierLeader() {
     var cluster = startChain(2, 1);
     ModelNode member = cluster.getMember(0);
     cluster.nodes.forEach(node -> node.stopping = true);
     cluster.runFor(500);
-    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.nodes.forEach(ModelNode::shutDownProcess);
     cluster.runFor(500);
     cluster.replaceLeader(cluster.core.createSnapshot());
     member.directoryFingerprint++;
@@ -141,6 +140,7 @@ class DataDirectoryTest {
     cluster.runFor(10_000);
 
     assertThat(member.rejection).isNullOrEmpty();
+    cluster.waitUntilWhole(5000);
   }
 
   @Test
@@ -223,7 +223,7 @@ class DataDirectoryTest {
     ModelNode node = cluster.getMember(0);
     node.stopping = true;
     cluster.runFor(500);
-    node.killProcess();
+    node.shutDownProcess();
 
     restartAtOtherAddress(node);
 

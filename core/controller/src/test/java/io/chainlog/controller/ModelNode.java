@@ -100,6 +100,7 @@ final class ModelNode implements PollConnection {
   String relayOnlyReason;
   long clockSkewMs;
   boolean clockSteady;
+  List<Long> stoppedIncarnations = List.of();
   CatalogRecord.Stored catalog;
   ClusterTime clusterTime = ClusterTime.UNKNOWN;
   final Map<String, NodeDescriptor> knownNodes = new TreeMap<>();
@@ -119,6 +120,12 @@ final class ModelNode implements PollConnection {
     identity = new NodeIdentity(id, cluster.generateRandomLong(), 0);
     msSincePoll = Math.floorMod(identity.storageId(), 100);
     cluster.scheduler.scheduleMs(STEP_MS, this::runStep);
+  }
+
+  /** Ends the process as a shutdown does, with a record of that in its directory. */
+  void shutDownProcess() {
+    stoppedIncarnations = List.of(identity.incarnation());
+    killProcess();
   }
 
   void startProcess() {
@@ -414,6 +421,7 @@ final class ModelNode implements PollConnection {
         failsCatalogWrites ? 0 : tableVersion,
         clockSteady,
         site,
-        supportedVersions);
+        supportedVersions,
+        stoppedIncarnations);
   }
 }

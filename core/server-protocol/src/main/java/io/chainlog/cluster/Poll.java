@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     established
  * @param site the node's label. It is not part of {@code node}, because a new process does not know
  *     whether the cluster version has sites.
+ * @param stoppedIncarnations the earlier processes that were shut down, and of which this directory
+ *     has every synced write; see {@link ShutdownRecord}
  */
 public record Poll(
     long clusterId,
@@ -47,7 +49,8 @@ public record Poll(
     long syncedTableVersion,
     boolean clockSteady,
     String site,
-    VersionRange supportedVersions) {
+    VersionRange supportedVersions,
+    List<Long> stoppedIncarnations) {
   /** The part of {@code freeDiskBytes} that a node keeps for appends in flight and compaction. */
   public static final long RESERVED_DISK_BYTES = 1L << 30;
 
@@ -73,7 +76,15 @@ public record Poll(
         syncedTableVersion,
         clockSteady,
         site,
-        supportedVersions);
+        supportedVersions,
+        stoppedIncarnations);
+  }
+
+  /** Returns whether {@code process} has ended, and the sender has all that it acknowledged. */
+  public boolean succeedsProcess(NodeIdentity process) {
+    return node.identity().nodeId().equals(process.nodeId())
+        && node.identity().storageId() == process.storageId()
+        && stoppedIncarnations.contains(process.incarnation());
   }
 
   public Poll omitReplicas(IntPredicate isOmittedLogId) {

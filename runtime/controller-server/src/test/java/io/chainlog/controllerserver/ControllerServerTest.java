@@ -161,7 +161,8 @@ class ControllerServerTest {
                   0,
                   false,
                   "",
-                  VersionRange.THIS_RELEASE)));
+                  VersionRange.THIS_RELEASE,
+                  List.of())));
       while (true) {
         var reply = (ControlMessage.PollResponse) client.receiveMessage();
         var accepted = (PollReply.Accepted) reply.reply();

@@ -8,6 +8,7 @@ import io.chainlog.cluster.PollReply;
 import io.chainlog.node.client.ClientDrainer;
 import io.chainlog.node.client.ClientListener;
 import io.chainlog.node.control.PollSender;
+import io.chainlog.node.control.ShutdownFile;
 import io.chainlog.node.peer.PeerAcceptor;
 import io.chainlog.node.peer.PeerSender;
 import io.chainlog.node.runtime.NodeConfig;
@@ -135,6 +136,11 @@ final class NodeDriver implements NodeEnvironment {
   @Override
   public long getMinimumFailureTimeoutNanos() {
     return runtime.config().failureTimeout().toNanos();
+  }
+
+  @Override
+  public byte[] readShutdownRecord() {
+    return ShutdownFile.readRecord(runtime.config().dataDirectory());
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.chainlog.linux.BatchScheduling;
 import io.chainlog.node.checkpoint.CheckpointCompactor;
 import io.chainlog.node.checkpoint.ReaderLagMetrics;
 import io.chainlog.node.control.DiskCatalogFile;
+import io.chainlog.node.control.ShutdownFile;
 import io.chainlog.node.runtime.NodeConfig;
 import io.chainlog.node.runtime.NodeInstrumentation;
 import io.chainlog.node.runtime.NodeLoop;
@@ -190,6 +191,14 @@ public final class NodeServer implements AutoCloseable {
             catalogFile,
             clientLoops,
             DirectoryLock.readFingerprint(config.dataDirectory()));
+    // This runs after the core thread has ended. After a failure, its state proves nothing.
+    resources.push(
+        () -> {
+          if (!stopRequest.isCompletedExceptionally()) {
+            ShutdownFile.writeRecord(
+                config.dataDirectory(), driver.getCore().createShutdownRecord());
+          }
+        });
     resources.push(coreLoop);
     int replicaCount = store.getLogs().size();
     var checkpointGateway =

@@ -108,7 +108,8 @@ class CrashDetectionTest {
               0,
               false,
               "",
-              VersionRange.THIS_RELEASE);
+              VersionRange.THIS_RELEASE,
+              List.of());
       cluster.controller.getPolls().put("peer", poll);
       cluster.controller.publishChain(List.of("head", "peer"));
       while (sockets.size() < 3) {

@@ -3,6 +3,7 @@ package io.chainlog.controller.planning;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.state.Change;
@@ -170,7 +171,7 @@ public final class RecoveryPlanner {
             .filter(this::isUnproven)
             .mapToLong(replica -> createReport(replica).commitOffset())
             .reduce(view.recordedCommitOffset(), Math::max);
-    List<EpochRecord> epochs = view.log().epochs();
+    List<EpochRecord> epochs = view.log().epochs().stream().map(this::nameSuccessors).toList();
     List<CoverageRule.Report> reports =
         reporters.stream()
             .filter(isIncluded)
@@ -185,6 +186,21 @@ public final class RecoveryPlanner {
                 .anyMatch(epoch -> CoverageRule.reliesOnOneRestartedDisk(epoch, reports))
         ? CoverageRule.evaluateReports(epochs, reports, this::isDeclaredLost, commitOffset)
         : result;
+  }
+
+  /** A process with the verified record of a member's shutdown counts as that member. */
+  private EpochRecord nameSuccessors(EpochRecord epoch) {
+    return new EpochRecord(
+        epoch.epoch(),
+        epoch.members().stream()
+            .map(
+                member -> {
+                  Poll poll = view.getReplica(member).node().poll();
+                  return poll != null && poll.succeedsProcess(member)
+                      ? poll.node().identity()
+                      : member;
+                })
+            .toList());
   }
 
   private Change.@Nullable PutLog planEpoch(LogPosition position) {

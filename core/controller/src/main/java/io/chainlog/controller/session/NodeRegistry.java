@@ -155,17 +155,17 @@ public final class NodeRegistry {
   /**
    * Returns a log that the registered process commits alone, if that process may run beside {@code
    * next} on the original of its directory. No other member would fence it or report its entries.
-   * It has ended if {@code next} has its address and directory, and after a shutdown. If all nodes
-   * have moved in a cold start, the whole cluster is a copy.
+   * It has ended if {@code next} has its address and directory, or the record of its shutdown. If
+   * all nodes have moved in a cold start, the whole cluster is a copy.
    */
   private @Nullable LogRecord findLogOfPossibleOriginal(NodeDescriptor next) {
     NodeRecord node = state.findNode(next.identity().nodeId());
-    NodeSession owner = sessions.get(next.identity().nodeId());
+    NodeSession successor = unregisteredSessions.get(next.identity());
     if (node == null
         || node.getIdentity().equals(next.identity())
         || node.descriptor().sharesAddressAndDirectory(next)
         || node.presence() != NodeRecord.Presence.EXPECTED
-        || (owner != null && owner.isDisconnected() && owner.getPoll().stopping())
+        || (successor != null && successor.getPoll().succeedsProcess(node.getIdentity()))
         || (!hasUnmovedNode && (node.addressUnverified() || isColdStart()))
         || !EpochRecord.isSameStorage(node.getIdentity(), next.identity())) {
       return null;

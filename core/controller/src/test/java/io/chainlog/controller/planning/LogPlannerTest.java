@@ -366,7 +366,8 @@ class LogPlannerTest {
             0,
             false,
             "",
-            VersionRange.THIS_RELEASE);
+            VersionRange.THIS_RELEASE,
+            List.of());
     var node =
         new NodeView(
             NodeRecord.createNode(descriptor).withDraining(condition == Condition.DRAINING),

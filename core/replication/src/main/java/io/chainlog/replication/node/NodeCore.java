@@ -8,6 +8,7 @@ import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.ShutdownRecord;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.VersionRange;
@@ -55,6 +56,7 @@ public final class NodeCore {
   private final NodeStore store;
   private final CatalogKeeper catalogKeeper;
   private final RejoinTracker rejoinTracker;
+  private final ShutdownTracker shutdownTracker;
   private final Scheduler scheduler;
   private final NodeEnvironment environment;
   private final ControllerPoller poller;
@@ -89,6 +91,7 @@ public final class NodeCore {
     this.scheduler = scheduler;
     this.tickTimer = new ReplaceableTimer(scheduler, this::handleTick);
     this.environment = environment;
+    this.shutdownTracker = new ShutdownTracker(environment.readShutdownRecord(), store);
     this.poller =
         new ControllerPoller(controllerAddresses, scheduler, environment, this::createPoll);
     this.components =
@@ -248,6 +251,12 @@ public final class NodeCore {
     poller.requestUrgentPoll();
   }
 
+  /** Returns the record that the driver stores. The core must get no input after this call. */
+  public ShutdownRecord createShutdownRecord() {
+    return shutdownTracker.createRecord(
+        descriptor.identity().incarnation(), getTable().getVersion() > 0);
+  }
+
   public DelayMeter getDelays() {
     return components.getHealth().getDelays();
   }
@@ -378,7 +387,8 @@ public final class NodeCore {
         catalogKeeper.getSyncedTableVersion(),
         getClock().isWallClockSteady(),
         descriptor.site(),
-        VersionRange.THIS_RELEASE);
+        VersionRange.THIS_RELEASE,
+        shutdownTracker.getStoppedIncarnations());
   }
 
   private void recordSync() {

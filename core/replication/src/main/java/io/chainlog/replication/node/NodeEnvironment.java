@@ -4,6 +4,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.ShutdownRecord;
 import io.chainlog.replication.MemoryLimits;
 import io.chainlog.replication.health.FailureTimeouts;
 import java.time.Duration;
@@ -48,6 +49,11 @@ public interface NodeEnvironment {
   /** Returns the time within which a copy should finish, even if that delays appends. */
   default long getCopyDeadlineNanos() {
     return DEFAULT_COPY_DEADLINE.toNanos();
+  }
+
+  /** Returns the stored {@link ShutdownRecord}, or no bytes. It blocks, before the core starts. */
+  default byte[] readShutdownRecord() {
+    return new byte[0];
   }
 
   /** Ends the process with an error: its disk failed or the controller rejected it. */

@@ -71,7 +71,8 @@ public final class SyntheticNode {
         tableVersion,
         false,
         "",
-        VersionRange.THIS_RELEASE);
+        VersionRange.THIS_RELEASE,
+        List.of());
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */

@@ -1,9 +1,11 @@
 package io.chainlog.simulator.cluster;
 
+import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.ShutdownRecord;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.node.NodeCore;
 import io.chainlog.replication.node.NodeEnvironment;
@@ -83,7 +85,7 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
             descriptor,
             cluster.getControllerAddresses(),
             store,
-            new SimulatedCatalogFile(node.getDirectory()),
+            new SimulatedCatalogFile(node.getDirectory(), CatalogRecord.FILE_NAME),
             threads,
             this);
     stepObserver = cluster.getChecker().createStepObserver(this);
@@ -227,7 +229,17 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
     }
   }
 
+  @Override
+  public byte[] readShutdownRecord() {
+    return openShutdownFile().getInitialContent();
+  }
+
+  private SimulatedCatalogFile openShutdownFile() {
+    return new SimulatedCatalogFile(node.getDirectory(), ShutdownRecord.FILE_NAME);
+  }
+
   private void exitProcess() {
+    openShutdownFile().replaceContent(core.createShutdownRecord().encodeRecord());
     cluster.countState(RareState.GRACEFUL_STOP);
     node.crashProcess();
   }

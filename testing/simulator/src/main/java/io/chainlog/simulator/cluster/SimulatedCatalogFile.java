@@ -1,21 +1,23 @@
 package io.chainlog.simulator.cluster;
 
-import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.replication.CatalogFile;
 import io.chainlog.storage.memory.MemoryDirectory;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The catalog as a file of the simulated disk, so that it shares that disk's faults. */
+/**
+ * The catalog or the shutdown record as a file of the simulated disk, so that it shares that disk's
+ * faults.
+ */
 final class SimulatedCatalogFile implements CatalogFile {
-  private static final String TEMPORARY_NAME = CatalogRecord.FILE_NAME + ".tmp";
-
   private final MemoryDirectory directory;
+  private final String fileName;
   private byte @Nullable [] pendingContent;
 
-  SimulatedCatalogFile(MemoryDirectory directory) {
+  SimulatedCatalogFile(MemoryDirectory directory, String fileName) {
     this.directory = directory;
+    this.fileName = fileName;
   }
 
   /** Also retries a failed write, as the writer thread of a real node does. */
@@ -30,8 +32,8 @@ final class SimulatedCatalogFile implements CatalogFile {
   @Override
   public byte[] getInitialContent() {
     try {
-      byte[] content = new byte[(int) directory.getFileSize(CatalogRecord.FILE_NAME)];
-      directory.readFile(CatalogRecord.FILE_NAME, 0, content);
+      byte[] content = new byte[(int) directory.getFileSize(fileName)];
+      directory.readFile(fileName, 0, content);
       return content;
     } catch (IOException _) {
       return new byte[0];
@@ -43,11 +45,11 @@ final class SimulatedCatalogFile implements CatalogFile {
   public void replaceContent(byte[] content) {
     try {
       try {
-        writeFile(TEMPORARY_NAME, content);
+        writeFile(fileName + ".tmp", content);
       } finally {
-        directory.deleteFile(TEMPORARY_NAME);
+        directory.deleteFile(fileName + ".tmp");
       }
-      writeFile(CatalogRecord.FILE_NAME, content);
+      writeFile(fileName, content);
       directory.syncDirectory();
       pendingContent = null;
     } catch (IOException _) {

@@ -126,7 +126,8 @@ final class ControlPlaneFaults {
             0,
             false,
             "",
-            VersionRange.THIS_RELEASE);
+            VersionRange.THIS_RELEASE,
+            List.of());
     cluster
         .getConsensus()
         .getLeader()
