@@ -55,8 +55,8 @@ public sealed interface PeerMessage {
       implements PeerMessage {}
 
   /**
-   * From a rebuilt replica, before its {@link Follow}: asks for the markers after {@code
-   * afterEpoch}.
+   * From a replica that is rebuilt or whose terms differ, before its {@link Follow}: asks for the
+   * markers after {@code afterEpoch}.
    *
    * @param batchOffset the last committed offset that the sender holds, or {@link #NO_OFFSET}
    * @param batchChecksum that of the batch with this offset
@@ -69,6 +69,8 @@ public sealed interface PeerMessage {
    * Answers a {@link HistoryQuery} with one page of markers.
    *
    * @param hasConflictingBatch whether the sender holds another batch at the query's offset
+   * @param hasEqualBatch whether it holds the same batch there
+   * @param hasMissingRanges whether it is still copying
    */
   @Tag(23)
   record HistoryReply(
@@ -76,7 +78,9 @@ public sealed interface PeerMessage {
       long epoch,
       long afterEpoch,
       List<EpochHistory.Marker> markers,
-      boolean hasConflictingBatch)
+      boolean hasConflictingBatch,
+      boolean hasEqualBatch,
+      boolean hasMissingRanges)
       implements PeerMessage {}
 
   /** From a learner that has moved to another source. */

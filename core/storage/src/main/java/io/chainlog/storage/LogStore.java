@@ -162,8 +162,8 @@ public interface LogStore extends RequestIndex {
   boolean isRebuilt();
 
   /**
-   * Replaces the history of a rebuilt log. {@code history} must have the same last epoch, and
-   * contain every held batch.
+   * Replaces the history with another description of the same entries. {@code history} must have
+   * the same last epoch, and contain every held batch that is neither trimmed nor given up.
    */
   void replaceEpochHistory(EpochHistory history);
 

@@ -1,6 +1,7 @@
 package io.chainlog.replication.chain;
 
 import io.chainlog.cluster.EpochHistory;
+import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
@@ -17,9 +18,21 @@ import org.jspecify.annotations.Nullable;
  * Gives a rebuilt replica the terms of its stream's source, which the alignment compares. The
  * rebuilt term starts cannot reveal an epoch that two histories have issued, so the source compares
  * the replica's last committed batch instead.
+ *
+ * <p>The source's history may be the inexact one, if an operator has resumed the log from a rebuilt
+ * replica. A replica whose terms do not align therefore imports them too, but only if the source
+ * has the same last batch. The source must also lack nothing, so that its terms contain every entry
+ * that the log still needs.
  */
 public final class HistoryImporter {
   private static final int MAX_MARKERS_PER_REPLY = 1024;
+
+  /** The effect of a {@link PeerMessage.HistoryReply}. */
+  enum Progress {
+    NONE,
+    ADVANCED,
+    DIVERGED
+  }
 
   private final LogStore log;
   private final PeerMessenger messenger;
@@ -28,6 +41,12 @@ public final class HistoryImporter {
 
   private EpochHistory sourceHistory = EpochHistory.EMPTY;
   private boolean imported;
+
+  /** Whether the import follows a failed alignment. */
+  private boolean needsEqualBatch;
+
+  /** The epoch and first offset of the batch in the last query, or null if it had none. */
+  private @Nullable LogPosition queriedBatch;
 
   HistoryImporter(LogStore log, PeerMessenger messenger, long epoch, NodeIdentity source) {
     this.log = log;
@@ -57,7 +76,9 @@ public final class HistoryImporter {
                     query.epoch(),
                     query.afterEpoch(),
                     markers,
-                    batch != null && batch.getChecksum() != query.batchChecksum())));
+                    batch != null && batch.getChecksum() != query.batchChecksum(),
+                    batch != null && batch.getChecksum() == query.batchChecksum(),
+                    !log.getMissingRanges().isEmpty())));
   }
 
   /**
@@ -66,6 +87,16 @@ public final class HistoryImporter {
    */
   boolean isComplete() {
     return imported && log.isEpochHistoryDurable();
+  }
+
+  /** Returns whether an import can still explain why the alignment has failed, and starts it. */
+  boolean startAfterMismatch() {
+    if (needsEqualBatch || log.isRebuilt()) {
+      return false;
+    }
+    needsEqualBatch = true;
+    imported = false;
+    return true;
   }
 
   void requestMarkers() {
@@ -77,34 +108,54 @@ public final class HistoryImporter {
     readHeldBatch(
         log,
         offset,
-        batch ->
-            messenger.sendMessage(
-                source,
-                new PeerMessage.HistoryQuery(
-                    log.getLogId(),
-                    epoch,
-                    sourceHistory.getLastEpoch(),
-                    batch == null ? PeerMessage.NO_OFFSET : offset,
-                    batch == null ? 0 : batch.getChecksum())));
+        batch -> {
+          queriedBatch =
+              batch == null ? null : new LogPosition(batch.getEpoch(), batch.getFirstOffset());
+          messenger.sendMessage(
+              source,
+              new PeerMessage.HistoryQuery(
+                  log.getLogId(),
+                  epoch,
+                  sourceHistory.getLastEpoch(),
+                  batch == null ? PeerMessage.NO_OFFSET : offset,
+                  batch == null ? 0 : batch.getChecksum()));
+        });
   }
 
-  /** Returns whether {@code reply} has advanced the import. */
-  boolean importMarkers(PeerMessage.HistoryReply reply) {
+  Progress importMarkers(PeerMessage.HistoryReply reply) {
+    if (reply.hasConflictingBatch()) {
+      return Progress.DIVERGED;
+    }
     if (imported || reply.afterEpoch() != sourceHistory.getLastEpoch()) {
-      return false;
+      return Progress.NONE;
     }
     sourceHistory = sourceHistory.addMarkers(reply.markers());
-    imported = reply.markers().size() < MAX_MARKERS_PER_REPLY;
-    if (imported) {
-      log.replaceEpochHistory(
-          HistoryRepair.repairHistory(
-              log.getEpochHistory(),
-              log.listEntryRanges(log.getEndOffset()),
-              log.getCommitOffset(),
-              log.getEndOffset(),
-              sourceHistory));
+    if (reply.markers().size() == MAX_MARKERS_PER_REPLY) {
+      return Progress.ADVANCED;
     }
-    return true;
+    EpochHistory history = log.getEpochHistory();
+    if (needsEqualBatch) {
+      LogPosition batch = queriedBatch;
+      if (batch == null || !sourceHistory.containsBatch(batch.epoch(), batch.offset())) {
+        return Progress.DIVERGED;
+      }
+      if (reply.hasMissingRanges()) {
+        return Progress.NONE;
+      }
+      if (!reply.hasEqualBatch()) {
+        return Progress.DIVERGED;
+      }
+      history = HistoryRepair.replacePrefix(history, batch, sourceHistory);
+    }
+    imported = true;
+    log.replaceEpochHistory(
+        HistoryRepair.repairHistory(
+            history,
+            log.listEntryRanges(log.getEndOffset()),
+            log.getCommitOffset(),
+            log.getEndOffset(),
+            sourceHistory));
+    return Progress.ADVANCED;
   }
 
   /**

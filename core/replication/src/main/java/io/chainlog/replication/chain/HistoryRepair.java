@@ -78,6 +78,19 @@ final class HistoryRepair {
     return listTermStarts(repaired).equals(listTermStarts(rebuilt)) ? rebuilt : repaired;
   }
 
+  /**
+   * Returns {@code own} with the markers of {@code source} up to {@code sharedBatch}, the position
+   * of a batch that both logs have. The logs are equal before it, whatever their markers say.
+   */
+  static EpochHistory replacePrefix(
+      EpochHistory own, LogPosition sharedBatch, EpochHistory source) {
+    EpochHistory prefix = source.truncateAfter(sharedBatch.epoch());
+    if (prefix.getLastEpoch() < sharedBatch.epoch()) {
+      prefix = prefix.addMarkers(List.of(new Marker(sharedBatch, /* continuesTerm= */ true)));
+    }
+    return prefix.addMarkers(own.listMarkersAfter(sharedBatch.epoch()));
+  }
+
   private static Marker limitOffset(Marker marker, long maxOffset) {
     LogPosition position = marker.position();
     return new Marker(

@@ -148,10 +148,10 @@ final class StreamReceiver {
   }
 
   private void importHistory(PeerMessage.HistoryReply reply) {
-    if (reply.hasConflictingBatch()) {
-      recordDivergence("in the last held batch");
-    } else if (historyImporter.importMarkers(reply)) {
-      requestStream();
+    switch (historyImporter.importMarkers(reply)) {
+      case DIVERGED -> recordDivergence("in the last held batch");
+      case ADVANCED -> requestStream();
+      case NONE -> {}
     }
   }
 
@@ -165,7 +165,7 @@ final class StreamReceiver {
     if (ownTerm.start().equals(searchLimit)) {
       truncateLog(ownTerm.findCommonEnd(reply.term()));
     } else if (ownTerm.end().offset() < log.getCommitOffset()) {
-      recordDivergence("from " + ownTerm.end() + " on");
+      handleMismatch(ownTerm.end());
     }
     if (!diverged && !searchLimit.equals(reply.requestedTermStart())) {
       requestStream();
@@ -182,6 +182,15 @@ final class StreamReceiver {
                 log, epoch, source, new LogPosition(lastEpoch, commonEnd.offset()));
     aligned = alignment == DataDestroyer.Alignment.ALIGNED;
     if (alignment == DataDestroyer.Alignment.DIVERGED) {
+      handleMismatch(commonEnd);
+    }
+  }
+
+  private void handleMismatch(LogPosition commonEnd) {
+    if (historyImporter.startAfterMismatch()) {
+      searchLimit = log.getEndPosition();
+      requestStream();
+    } else {
       recordDivergence("from " + commonEnd + " on");
     }
   }

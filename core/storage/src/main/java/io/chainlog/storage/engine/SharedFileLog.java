@@ -267,7 +267,7 @@ final class SharedFileLog implements LogStore {
   @Override
   public void replaceEpochHistory(EpochHistory history) {
     checkChange(
-        state.rebuilt && history.getLastEpoch() == state.history.getLastEpoch(),
+        history.getLastEpoch() == state.history.getLastEpoch(),
         "replace the epoch history with",
         history);
     if (!history.equals(state.history)) {

@@ -34,6 +34,10 @@ public final class ReferenceLog {
 
   private List<OffsetRange> skippedRanges = List.of();
   private long trimOffset;
+
+  /** No record proves the epochs of these trimmed offsets to a rebuild, or to its copies. */
+  private long rebuiltTrimOffset;
+
   private List<OffsetRange> destroyedRanges = List.of();
   private List<OffsetRange> lostRanges = List.of();
   private boolean deletionRequested;
@@ -86,6 +90,11 @@ public final class ReferenceLog {
   /** Returns the highest offset below which a node may refuse reads as trimmed. */
   public long getStartOffset() {
     return Math.max(trimOffset, firstOffset);
+  }
+
+  /** Records that the log resumes from a replica that was rebuilt after the last trim. */
+  public void recordRebuiltHead() {
+    rebuiltTrimOffset = trimOffset;
   }
 
   /** Records that a fault may have destroyed every copy of {@code ranges}. */
@@ -186,6 +195,9 @@ public final class ReferenceLog {
    * published epochs decide that, not the terms that the replica has recorded.
    */
   boolean isInHistory(CommittedEntry entry, EpochHistory history) {
+    if (entry.offset() < rebuiltTrimOffset) {
+      return true;
+    }
     long markerEpoch = history.getEpochAt(entry.offset());
     long entryEpoch = entry.batch().getEpoch();
     if (markerEpoch >= entryEpoch) {

@@ -11,7 +11,6 @@ import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.storage.engine.CheckpointRebuilder;
 import io.chainlog.storage.format.StoreFile;
-import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,13 +50,7 @@ class RebuildScenarioTest extends Scenario {
     createTrimmedHistory();
     SimulatedNode rebuilt = getMembers().getLast();
     operator.expectDivergence();
-    network.dropMessages(
-        (_, to, message) -> {
-          if (message instanceof PeerMessage.HistoryQuery query) {
-            deliverWithOtherChecksum(rebuilt, cluster.getNode(to).getProcess(), query);
-          }
-          return message instanceof PeerMessage.HistoryQuery;
-        });
+    changeChecksumsInQueries(rebuilt);
 
     rebuildStore(rebuilt);
 
@@ -65,26 +58,61 @@ class RebuildScenarioTest extends Scenario {
     assertThat(getMembers()).doesNotContain(rebuilt);
   }
 
-  /** The checker already refuses the cause: the chain has a wrong epoch for trimmed offsets. */
-  @RepeatedTest(1)
-  @ExpectedFailure(bug = "t22-4", message = "with an entry of epoch=")
+  @RepeatedTest(SEED_COUNT)
   void admitsIntactHolderBehindRebuiltHead() throws IOException {
     startChain(2);
     createTrimmedHistory();
+    resumeFromRebuiltReplica();
+
+    nodeA.startProcess();
+    runFor(3000);
+    operator.sendRequest(new AdminRequest.SetChainLength(Operator.TOPIC, 3, 2, false));
+    cluster.setChainLength(3, 2);
+    waitUntil("the holder serves", () -> isListedAs(nodeA, ChainMember.State.SERVING));
+    nodeA.losePower();
+    nodeA.startProcess();
+    runFor(90_000);
+
+    assertThat(operator.listDivergedNodes()).as("diverged nodes").isEmpty();
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void refusesHolderWithAnotherBatchBehindRebuiltHead() throws IOException {
+    startChain(2);
+    createTrimmedHistory();
+    resumeFromRebuiltReplica();
+    changeChecksumsInQueries(nodeA);
+
+    nodeA.startProcess();
+    runFor(3000);
+    operator.sendRequest(new AdminRequest.SetChainLength(Operator.TOPIC, 3, 2, false));
+
+    waitUntil("the holder has diverged", () -> operator.listDivergedNodes().contains(nodeA));
+    assertThat(getMembers()).doesNotContain(nodeA);
+  }
+
+  private void resumeFromRebuiltReplica() throws IOException {
     operator.expectDivergence();
     nodeA.crashProcess();
     rebuildStore(nodeB);
+    log.recordRebuiltHead();
     cluster.addNode();
     runFor(5000);
     operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeA.getName(), false));
     runFor(5000);
     operator.acceptLostEnd(0, log.getCommitOffset(), 0);
     appendEntries(1);
+  }
 
-    nodeA.startProcess();
-    runFor(90_000);
-
-    assertThat(operator.listDivergedNodes()).as("diverged nodes").isEmpty();
+  private void changeChecksumsInQueries(SimulatedNode sender) {
+    network.dropMessages(
+        (_, to, message) -> {
+          if (message instanceof PeerMessage.HistoryQuery query) {
+            deliverWithOtherChecksum(sender, cluster.getNode(to).getProcess(), query);
+          }
+          return message instanceof PeerMessage.HistoryQuery;
+        });
   }
 
   private static void deliverWithOtherChecksum(
