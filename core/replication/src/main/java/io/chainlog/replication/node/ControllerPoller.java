@@ -71,6 +71,9 @@ final class ControllerPoller {
   /** The time at which the poll {@code confirmedSequence} was sent. */
   private long confirmedNanos;
 
+  /** The time from the sending of the poll {@code confirmedSequence} to its confirmation. */
+  private long confirmationDelayNanos;
+
   /** The chain table has every change that committed before this time. */
   private long tableConfirmationNanos;
 
@@ -140,6 +143,10 @@ final class ControllerPoller {
     return confirmedSequence;
   }
 
+  long getConfirmationDelayNanos() {
+    return confirmationDelayNanos;
+  }
+
   long getTableConfirmationNanos() {
     return tableConfirmationNanos;
   }
@@ -200,6 +207,7 @@ final class ControllerPoller {
     if (sequence > confirmedSequence && sendTimes.hasSequence(sequence)) {
       confirmedSequence = sequence;
       confirmedNanos = sendTimes.getSendNanos(sequence);
+      confirmationDelayNanos = scheduler.getMonotonicNanos() - confirmedNanos;
       leaderAddress = address;
       leaderConnected = true;
       advanceLeaderContact(confirmedNanos);

@@ -11,6 +11,8 @@ import java.util.concurrent.TimeUnit;
  */
 final class TableBarrier {
   private static final int MAX_WAITER_COUNT = 1024;
+
+  /** In addition to twice the delay of the last confirmation, which slow controller disks raise. */
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record Waiter(
@@ -51,8 +53,10 @@ final class TableBarrier {
   }
 
   void handleTick() {
+    long timeoutNanos = TIMEOUT_NANOS + 2 * poller.getConfirmationDelayNanos();
     while (!waiters.isEmpty()
-        && scheduler.getMonotonicNanos() - waiters.element().arrivalNanos() > TIMEOUT_NANOS) {
+        && (!poller.hasMajorityContact()
+            || scheduler.getMonotonicNanos() - waiters.element().arrivalNanos() > timeoutNanos)) {
       waiters.remove().failureAction().run();
     }
   }

@@ -16,7 +16,6 @@ import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.simulator.workload.ClientMachine;
-import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -229,8 +228,7 @@ class ControlPlaneScenarioTest extends Scenario {
   }
 
   /** Delayed replies stand for the slow commits that confirm a poll. */
-  @RepeatedTest(1)
-  @ExpectedFailure(bug = "t36-3", message = "answer for an absent topic")
+  @RepeatedTest(SEED_COUNT)
   void reportsAbsentTopicWhileConfirmationsAreSlow() {
     startChain(3);
     network.delayMessages(
