@@ -5,7 +5,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 /**
  * The state of a replica's copy of its missing ranges.
  *
- * @param remainingBytes an estimate from the mean entry size
+ * @param remainingBytes an estimate from the holders' sizes of the missing entries
  * @param copiedBytes the bytes that this process has copied for the log
  * @param missesDeadline whether at its mean rate it takes longer than the node's {@code
  *     copy-deadline}

@@ -172,10 +172,20 @@ public sealed interface PeerMessage {
    * Asks any holder which offsets of the sender's log it can supply.
    *
    * @param commitPosition the sender's commit offset, with the epoch of the entry before it
+   * @param missingRanges the first ranges that the sender has to copy, if it needs their size
    */
   @Tag(20)
-  record RangeQuery(int logId, long epoch, long queryId, LogPosition commitPosition)
-      implements CopyMessage {}
+  record RangeQuery(
+      int logId,
+      long epoch,
+      long queryId,
+      LogPosition commitPosition,
+      List<OffsetRange> missingRanges)
+      implements CopyMessage {
+    public RangeQuery(int logId, long epoch, long queryId, LogPosition commitPosition) {
+      this(logId, epoch, queryId, commitPosition, List.of());
+    }
+  }
 
   /**
    * What a holder has. The epoch of a position is that of the entry before its offset.
@@ -188,6 +198,7 @@ public sealed interface PeerMessage {
    *     prefix, or 0 while its deduplication state is incomplete; otherwise {@link #NO_OFFSET}
    * @param epochEnds where the epochs after {@code commitPosition} end. The requester may know only
    *     the earlier ones.
+   * @param meanEntryBytes of the holder's entries in the query's missing ranges, or 0 without any
    */
   @Tag(21)
   record RangeReport(
@@ -204,7 +215,8 @@ public sealed interface PeerMessage {
       boolean copying,
       long contiguousOffset,
       TrimBoundary trimBoundary,
-      List<LogPosition> epochEnds)
+      List<LogPosition> epochEnds,
+      long meanEntryBytes)
       implements CopyMessage {}
 
   /**

@@ -66,6 +66,9 @@ public interface LogStore extends RequestIndex {
   /** Returns the bytes of all batches held. */
   long getStoredBytes();
 
+  /** Returns the mean size of the held entries in {@code ranges}, or 0 if there is none. */
+  long estimateMeanEntryBytes(List<OffsetRange> ranges);
+
   /** Returns the bytes of the batches from the commit offset on. */
   long getUncommittedBytes();
 

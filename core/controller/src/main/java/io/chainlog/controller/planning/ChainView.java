@@ -239,7 +239,8 @@ public record ChainView(
 
   /**
    * Counts each retained offset once, at the mean entry size of one of its holders, or returns 0 if
-   * one replica holds them all. Members count first, so that the error shrinks as they copy.
+   * one replica holds them all. Members count first, so that the error shrinks as they copy. The
+   * entries that remain may be far larger than a holder's mean, which only a copying member learns.
    */
   private long estimateUnionBytes() {
     List<ReplicaReport> reports =
@@ -268,7 +269,13 @@ public record ChainView(
           (double) addedEntryCount / (double) heldEntryCount * (double) report.storedBytes();
       uncountedRanges = OffsetRanges.subtractRanges(uncountedRanges, heldRanges);
     }
-    return (long) byteCount;
+    if (!uncountedRanges.isEmpty()) {
+      return (long) byteCount;
+    }
+    return reports.stream()
+        .filter(report -> report.copy().copiedBytes() > 0)
+        .mapToLong(report -> report.storedBytes() + report.copy().remainingBytes())
+        .reduce((long) byteCount, Math::max);
   }
 
   public boolean lacksSpace(ReplicaView replica) {

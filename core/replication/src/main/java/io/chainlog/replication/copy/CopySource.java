@@ -60,7 +60,8 @@ public final class CopySource {
             role != null,
             isActive ? contiguousOffset : PeerMessage.NO_OFFSET,
             log.getTrimBoundary(),
-            listEpochEnds()));
+            listEpochEnds(),
+            log.estimateMeanEntryBytes(query.missingRanges())));
   }
 
   private List<LogPosition> listEpochEnds() {

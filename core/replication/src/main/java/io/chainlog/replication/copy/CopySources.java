@@ -6,6 +6,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ChainTable;
 import io.chainlog.replication.PeerMessenger;
@@ -104,7 +105,11 @@ public final class CopySources {
       lastQueryNanos = nowNanos;
       var query =
           new PeerMessage.RangeQuery(
-              log.getLogId(), chain.epoch(), nowNanos, log.getPositionAt(log.getCommitOffset()));
+              log.getLogId(),
+              chain.epoch(),
+              nowNanos,
+              log.getPositionAt(log.getCommitOffset()),
+              log.getMissingRanges().stream().limit(ReplicaReport.MAX_RANGE_COUNT).toList());
       listHolders(table, chain, messenger.getIdentity())
           .forEach(holder -> messenger.sendMessage(holder, query));
     }
@@ -125,6 +130,25 @@ public final class CopySources {
     var source = new Source(sender, report, commonOffset, ranges, scheduler.getMonotonicNanos());
     sources.put(sender, source);
     return source;
+  }
+
+  /** Counts each entry at the size that a holder reports, or else at {@code entryBytes}. */
+  long estimateBytes(
+      List<OffsetRange> missingRanges,
+      long entryBytes,
+      ToLongFunction<List<OffsetRange>> entryCounter) {
+    List<OffsetRange> uncountedRanges = missingRanges;
+    long byteCount = 0;
+    for (Source source : sources.values()) {
+      if (source.report().meanEntryBytes() > 0) {
+        byteCount +=
+            source.report().meanEntryBytes()
+                * entryCounter.applyAsLong(
+                    OffsetRanges.intersectRanges(uncountedRanges, source.ranges()));
+        uncountedRanges = OffsetRanges.subtractRanges(uncountedRanges, source.ranges());
+      }
+    }
+    return byteCount + entryBytes * entryCounter.applyAsLong(uncountedRanges);
   }
 
   @Nullable Source findSource(NodeIdentity holder) {

@@ -169,7 +169,7 @@ public final class RangeCopier {
     long bytesPerSecond =
         copiedBytes.computeRatePerSecond(services.scheduler().getMonotonicNanos());
     List<OffsetRange> missingRanges = log.getMissingRanges();
-    long remainingBytes = estimateBytes(missingRanges);
+    long remainingBytes = estimateMissingBytes(missingRanges);
     return new CopyProgress(
         remainingBytes,
         copiedBytes.getTotal(),
@@ -204,7 +204,7 @@ public final class RangeCopier {
               deadline.computeMinBytesPerSecond(
                   services.scheduler().getMonotonicNanos(),
                   copiedBytes.getTotal(),
-                  estimateBytes(missingRanges));
+                  estimateMissingBytes(missingRanges));
     }
     pacer.addRequiredRate(rate - requiredBytesPerSecond);
     requiredBytesPerSecond = rate;
@@ -388,8 +388,11 @@ public final class RangeCopier {
         });
   }
 
-  private long estimateBytes(List<OffsetRange> ranges) {
-    return ranges.isEmpty() ? 0 : services.bounds().countEntries(ranges) * estimateEntryBytes();
+  private long estimateMissingBytes(List<OffsetRange> missingRanges) {
+    return missingRanges.isEmpty()
+        ? 0
+        : sources.estimateBytes(
+            missingRanges, estimateEntryBytes(), services.bounds()::countEntries);
   }
 
   private long estimateEntryBytes() {

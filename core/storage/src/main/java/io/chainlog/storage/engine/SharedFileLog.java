@@ -103,6 +103,11 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
+  public long estimateMeanEntryBytes(List<OffsetRange> ranges) {
+    return state.segments.estimateMeanEntryBytes(ranges, getGapRanges());
+  }
+
+  @Override
   public long getUncommittedBytes() {
     return state.uncommittedBytes;
   }

@@ -1,6 +1,7 @@
 package io.chainlog.storage.index;
 
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.RecordBatch;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,6 +34,27 @@ public final class SegmentMap {
 
   public long getByteCount() {
     return byteCount;
+  }
+
+  /** Counts a part of a segment at that segment's mean entry size. Returns 0 for no entry. */
+  public long estimateMeanEntryBytes(List<OffsetRange> ranges, List<OffsetRange> gapRanges) {
+    if (ranges.isEmpty()) {
+      return 0;
+    }
+    double bytes = 0;
+    long entryCount = 0;
+    for (Segment segment : segments) {
+      List<OffsetRange> entryRanges =
+          OffsetRanges.subtractRanges(
+              OffsetRanges.createRanges(segment.fromOffset(), segment.toOffset()), gapRanges);
+      long count = OffsetRanges.countEntries(OffsetRanges.intersectRanges(entryRanges, ranges));
+      if (count > 0) {
+        bytes +=
+            (double) count * segment.byteCount() / (double) OffsetRanges.countEntries(entryRanges);
+        entryCount += count;
+      }
+    }
+    return entryCount == 0 ? 0 : Math.round(bytes / (double) entryCount);
   }
 
   public @Nullable Segment findEstimatedSegment() {

@@ -440,7 +440,8 @@ class DataLossScenarioTest extends Scenario {
             false,
             position.offset(),
             TrimBoundary.UNKNOWN,
-            List.of());
+            List.of(),
+            0);
     NodeProcess process = receiver.getProcess();
     loop.schedule(
         0,

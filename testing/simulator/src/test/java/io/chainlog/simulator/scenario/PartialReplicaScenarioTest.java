@@ -14,7 +14,6 @@ import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
-import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
@@ -160,9 +159,8 @@ class PartialReplicaScenarioTest extends Scenario {
     assertThat(operator.getLogs().getFirst().storedBytes()).isCloseTo(expectedBytes, within(500L));
   }
 
-  @RepeatedTest(1)
+  @RepeatedTest(REPETITION_COUNT)
   @Tag(SMALL_PREFIX_TAG)
-  @ExpectedFailure(bug = "t38-1", message = "log size during the copy")
   void keepsLogSizeAfterMembersHaveCopiedSmallEntries() {
     SimulatedNode head = getMembers().getFirst();
     long expectedBytes = getReplica(nodeA).getStoredBytes() + getReplica(head).getStoredBytes();
