@@ -20,3 +20,10 @@
 - **Proof:** After a restart of every process, the only inputs are two clocks that read T and T + 4 s, and a recorded time below both.
   They are the same whether the true time is T or T + 4 s, and no timestamp is within 1 s of both. Only a wait avoids the error. That
   was tried from 1 s on: simulated clusters of two, whose clocks differ by up to 4 s, then never admitted an append again.
+
+## Closed in 1.2.0
+
+- **Fix:** The vote is tied from 1 s of disagreement on, unless one clock continues the earlier cluster time. By the proof above, only this wait is right.
+- **The earlier failure:** 15 of 300 seeds failed again, because simulated clocks keep an error of up to 2 s for ever. The simulated operator now
+  synchronizes them after status has asked for that for 1 s.
+- **Test:** `leavesTimePendingWhileHostIsSlowByLessThanAgeOfRecordedTime` replaces the expected failure, which demanded the true time from inputs that do not determine it.

@@ -18,3 +18,8 @@
 - **Alternatives:** A confirmation by the client, a deadline in a later entry, or followers that refuse late entries only change which
   message is the last one, and the two runs exist for that message. To wait for the crashed leader, or for all nodes, would stop
   every decision after one failure.
+
+## Closed in 1.2.0
+
+- **Fix:** The late commit remains, as proved. `cluster cancel-change` now gives a [final answer](../change-cancellation.md).
+- **Test:** `ChangeCancellationTest` replaces the expected failure, and `ChangeCancellationIT` runs the advised command.

@@ -35,3 +35,12 @@
   With those offsets exempt from the check, the intact holder was still `DIVERGED` on 5 of 5. The attempt was undone.
 - **Not tried:** An alignment that ignores the starts of terms. It would relax the comparison for every replica, and if the holder's last
   epoch has no surviving record, no node can verify it.
+
+## Closed in 1.2.0
+
+- **Fix:** A follower whose terms do not align compares its last committed batch with the source's. If they are equal, the logs are equal up to there, so
+  it takes the source's markers for that prefix and aligns again. The source must lack no range, because only then do its terms contain every entry that is still needed.
+  The failed attempt had kept the follower's older epochs, which the rebuilt history cannot contain.
+- **Rejected:** Storing from which offset a history is exact, and importing the exact one into the head. It changes the format, and every member would have to follow.
+- **Test:** `admitsIntactHolderBehindRebuiltHead` and `refusesHolderWithAnotherBatchBehindRebuiltHead`. In these two, the checker does not compare the epochs of offsets that were trimmed before the rebuild.
+- **What remains:** A holder whose last batch the chain has trimmed or given up cannot be verified, and is `DIVERGED`.
