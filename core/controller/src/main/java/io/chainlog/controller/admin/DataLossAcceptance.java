@@ -59,7 +59,7 @@ final class DataLossAcceptance {
       boolean hasAbsentMember = view.countLiveMembers() < view.getChain().members().size();
       if (hasAbsentMember) {
         // An absent member must not sync that marker when it resumes.
-        editor.fenceEpoch();
+        editor.fenceEpoch(view.baseEpoch());
       } else {
         editor.startEpoch(view.getChain().members(), view.baseEpoch());
       }
@@ -137,6 +137,7 @@ final class DataLossAcceptance {
         view.log()
             .editLog()
             .resetToReplica(
+                view.baseEpoch(),
                 new ChainMember(identity, ChainMember.State.SYNCING),
                 position,
                 survivor == null ? LogPosition.ZERO : survivor.getEndPosition())

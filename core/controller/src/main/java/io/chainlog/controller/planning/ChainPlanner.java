@@ -406,7 +406,8 @@ final class ChainPlanner {
     }
     reasons.add("no complete member covers the log alone");
     return new Change.PutLog(
-        view.log().editLog().fenceEpoch().buildLog(), createCause(Reconfiguration.Kind.FENCE));
+        view.log().editLog().fenceEpoch(view.baseEpoch()).buildLog(),
+        createCause(Reconfiguration.Kind.FENCE));
   }
 
   private Change.Cause createCause(Reconfiguration.Kind kind) {

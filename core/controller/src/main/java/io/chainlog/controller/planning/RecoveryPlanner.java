@@ -275,7 +275,7 @@ public final class RecoveryPlanner {
       return null;
     }
     return new Change.PutLog(
-        view.log().editLog().fenceEpoch().buildLog(),
+        view.log().editLog().fenceEpoch(view.baseEpoch()).buildLog(),
         new Change.Cause(
             Reconfiguration.Kind.FENCE,
             List.of(identity.nodeId()),

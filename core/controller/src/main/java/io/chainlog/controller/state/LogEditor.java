@@ -85,9 +85,12 @@ public final class LogEditor {
     return this;
   }
 
-  /** Starts a fenced epoch, and withdraws deletions because any replica may be needed. */
-  public LogEditor fenceEpoch() {
-    epoch++;
+  /**
+   * Starts a fenced epoch above {@link RestoreRecord#baseEpoch}, and withdraws deletions because
+   * any replica may be needed.
+   */
+  public LogEditor fenceEpoch(long baseEpoch) {
+    epoch = Math.max(epoch, baseEpoch) + 1;
     mode = ChainConfiguration.Mode.FENCED;
     members = List.of();
     learners = List.of();
@@ -109,11 +112,11 @@ public final class LogEditor {
    * has synced up to {@code position}, and also keeps its records up to {@code endPosition}.
    */
   public LogEditor resetToReplica(
-      ChainMember reference, LogPosition position, LogPosition endPosition) {
+      long baseEpoch, ChainMember reference, LogPosition position, LogPosition endPosition) {
     if (epoch > ChainConfiguration.LARGE_EPOCH) {
       epoch += ChainConfiguration.MIN_HISTORY_EPOCH_GAP;
     }
-    fenceEpoch().setReference(reference, position);
+    fenceEpoch(baseEpoch).setReference(reference, position);
     lossPreviewEpoch = 0;
     lossPreviewPosition = null;
     copyTargets.clear();
@@ -132,12 +135,11 @@ public final class LogEditor {
    * the {@code witnesses} may be the last member of one, so each counts as an epoch of its own.
    */
   public LogEditor fenceUnknownEpochs(long knownEpoch, List<NodeIdentity> witnesses) {
-    epoch = Math.max(epoch, knownEpoch);
     // The unknown epochs may have assigned these offsets again.
     lostRanges = List.of();
     acceptedLosses = List.of();
     copyTargets.clear();
-    fenceEpoch();
+    fenceEpoch(knownEpoch);
     epochs.clear();
     if (witnesses.isEmpty()) {
       // No report covers an epoch without members, so the log waits for an operator.

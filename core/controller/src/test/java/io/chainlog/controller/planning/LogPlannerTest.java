@@ -171,7 +171,7 @@ class LogPlannerTest {
           new ReplicaView(replica.node(), replica.report(), replica.durations(), true, false));
     }
     List<NodeIdentity> members = MEMBER_IDS.stream().map(LogPlannerTest::createIdentity).toList();
-    LogRecord log = LogRecord.createLog("t", 0, 0, 1, members).editLog().fenceEpoch().buildLog();
+    LogRecord log = LogRecord.createLog("t", 0, 0, 1, members).editLog().fenceEpoch(0).buildLog();
 
     Change.PutLog change =
         new RecoveryPlanner(new ChainView(log, TOPIC, 1, 0, 0, 5000, false, 0, 5000, replicas))
@@ -243,7 +243,7 @@ class LogPlannerTest {
             0)
         .buildLog()
         .editLog()
-        .fenceEpoch()
+        .fenceEpoch(0)
         .buildLog();
   }
 
