@@ -2,6 +2,7 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -100,6 +101,18 @@ class PartialResumptionTest {
     cutPower(spares);
 
     assertThat(cluster.getStatus().halt()).contains("start " + spares.getFirst().id);
+  }
+
+  /** A leader of that version may have started any chain without a record on other nodes. */
+  @Test
+  void staysHaltedUntilUpgradeIsFinalized() {
+    cluster = new ModelCluster(4, ClusterVersion.OLDEST);
+    cluster.createTopic(1);
+    ModelNode spare = cluster.getSpare();
+
+    cutPower(List.of(spare));
+
+    assertThat(cluster.getStatus().halt()).endsWith("declare-lost " + spare.id);
   }
 
   @Test

@@ -57,6 +57,11 @@ public final class RecoveryCheck {
     }
   }
 
+  void runFor(long durationNanos) {
+    long endNanos = loop.getNowNanos() + durationNanos;
+    waitUntil(() -> loop.getNowNanos() >= endNanos, () -> "the duration exceeds the timeout");
+  }
+
   public void waitUntilChainsAreWhole() {
     waitUntil(operator::areChainsWhole, () -> "the chains are not whole");
   }

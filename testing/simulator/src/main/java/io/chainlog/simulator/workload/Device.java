@@ -68,7 +68,7 @@ public final class Device {
   }
 
   /** Submits a further append whenever retention has trimmed the entry before its retry. */
-  void submitUnexpiredAppend() {
+  public void submitUnexpiredAppend() {
     submitAppend(
         result -> {
           if (result.status() == AppendResult.Status.UNKNOWN

@@ -1,0 +1,138 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.simulator.cluster.SimulatedController;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.storage.memory.MemoryDirectory;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Restarts and rollbacks of all controllers while a minority of the nodes is down. */
+class ControllerRestartScenarioTest extends Scenario {
+  private List<SimulatedNode> addNodes(int nodeCount) {
+    List<SimulatedNode> nodes = Stream.generate(cluster::addNode).limit(nodeCount).toList();
+    runFor(2000);
+    return nodes;
+  }
+
+  private void cutPower(List<SimulatedNode> deadNodes) {
+    List<SimulatedController> controllers = cluster.getConsensus().getControllers();
+    controllers.forEach(controller -> controller.crashProcess(true));
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    controllers.forEach(SimulatedController::startProcess);
+    startNodesExcept(deadNodes);
+  }
+
+  private void startNodesExcept(List<SimulatedNode> deadNodes) {
+    cluster.getNodes().stream()
+        .filter(node -> !deadNodes.contains(node))
+        .forEach(SimulatedNode::startProcess);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void resumesAfterPowerLossWithoutNodesOutsideChain() {
+    startChain(3);
+    List<SimulatedNode> spares = addNodes(2);
+
+    cutPower(spares);
+
+    assertThat(appendEntry(createRequestId())).isEqualTo(3);
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void resumesLogOfDeadMemberOnRequestAndReadmitsThatMember() {
+    startChain(3);
+    addNodes(1);
+    cutPower(List.of(nodeB));
+    assertAppendsWait();
+    assertThat(operator.getLogs().getFirst().resolution()).contains("chainlog log resume");
+
+    operator.sendRequest(new AdminRequest.ResumeAllLogs(false));
+
+    assertThat(appendEntry(createRequestId())).isEqualTo(3);
+    assertRecovery();
+  }
+
+  /** The former members keep running, so the coverage rule alone would let them continue. */
+  @RepeatedTest(SEED_COUNT)
+  void assignsNoOffsetAgainAfterRollbackBehindMinority() {
+    startChain(3);
+    List<SimulatedNode> spares = addNodes(2);
+    int commandCount = cluster.getConsensus().getCommandCount();
+    Stream.of(nodeA, nodeB, spares.getLast()).forEach(this::isolateFromServers);
+    waitForMembers(nodeC, spares.getFirst());
+    appendEntries(3);
+    Stream.of(nodeC, spares.getFirst()).forEach(SimulatedNode::losePower);
+    operator.setAdoptsNodeState(true);
+
+    cluster.getConsensus().rollBackLog(commandCount);
+    network.healNetwork();
+    runFor(15_000);
+
+    assertAppendsWait();
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void assignsNoOffsetAgainAfterRollbackOfControllersAndAllFormerMembers() {
+    startChain(2);
+    addNodes(3);
+    int commandCount = cluster.getConsensus().getCommandCount();
+    MemoryDirectory image = nodeA.getDirectory().copySyncedState();
+    nodeB.losePower();
+    appendEntries(3);
+    SimulatedNode recruit = getMembers().getLast();
+    runFor(1500);
+    operator.setAdoptsNodeState(true);
+
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getConsensus().rollBackLog(commandCount);
+    nodeA.rollBackDisk(image);
+    startNodesExcept(List.of(recruit));
+    runFor(5000);
+
+    assertAppendsWait();
+    assertRecovery();
+  }
+
+  /**
+   * The head forwards the marker to its recruit, and loses power before its own sync. The recruit
+   * could then lead a chain of which no other disk has a record.
+   */
+  @RepeatedTest(SEED_COUNT)
+  void assignsNoOffsetAgainAfterRollbackOfChainWithoutFormerMember() {
+    startChain(2);
+    List<SimulatedNode> spares = addNodes(3);
+    int commandCount = cluster.getConsensus().getCommandCount();
+    SimulatedNode uninformedSpare = spares.getLast();
+    uninformedSpare.losePower();
+    nodeB.losePower();
+    waitUntil("a spare has joined", () -> !getMembers().contains(nodeB));
+    nodeA.stallDisk();
+    SimulatedNode recruit = getMembers().getLast();
+    long epoch = getChain().epoch();
+    waitUntil(
+        "the recruit has the marker",
+        () -> getReplica(recruit).getDurablePosition().epoch() == epoch);
+    nodeA.losePower();
+    nodeA.restoreDisk();
+    for (int round = 0; round < 10; round++) {
+      sendAppend(recruit, createRequestId());
+      runFor(500);
+    }
+    String waitReason = operator.getLogs().getFirst().waitReason();
+    operator.setAdoptsNodeState(true);
+
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getConsensus().rollBackLog(commandCount);
+    List.of(nodeA, nodeB, uninformedSpare).forEach(SimulatedNode::startProcess);
+    appendEntries(1);
+
+    assertThat(waitReason).contains("no member of the last active one");
+    assertRecovery();
+  }
+}
