@@ -360,11 +360,15 @@ final class EventJournal implements Closeable {
    * if finished events take more than two segments and an eighth of the pending bytes, which bounds
    * both the space and the rewriting. Others go first, because their deletion needs no space.
    *
-   * @param isSpaceNeeded also rewrites a segment of which at least half is finished
+   * @param isSpaceNeeded also rewrites a segment of which at least half is finished, or any while
+   *     rewrites would free half a segment in total
    */
   synchronized boolean compactSegment(Predicate<QueuedEvent> isFinished, boolean isSpaceNeeded)
       throws IOException {
-    boolean isRewriteDue = finishedBytes > 2L * SEGMENT_BYTES + pendingBytes.get() / 8;
+    long reclaimableBytes = finishedBytes - getSegment(segments.lastKey()).finishedBytes;
+    boolean isRewriteDue =
+        finishedBytes > 2L * SEGMENT_BYTES + pendingBytes.get() / 8
+            || (isSpaceNeeded && reclaimableBytes >= SEGMENT_BYTES / 2);
     if (!isRewriteDue && !isSpaceNeeded && !mayHaveFinishedSegment) {
       return false;
     }

@@ -20,6 +20,9 @@ final class QueueReserve {
   /** No write of an event takes this space, so that marks remain possible. */
   private final SpaceReserve sendReserve;
 
+  /** Only a segment's rewrite takes this space, and returns at least as much. */
+  private final SpaceReserve rewriteReserve;
+
   QueueReserve(Path directory, long maxBytes) {
     this(directory.toFile(), maxBytes);
   }
@@ -31,11 +34,13 @@ final class QueueReserve {
     sharedReserve =
         new SpaceReserve(directory.toPath().resolve("reserve"), (64 << 10) + segmentBytes);
     sendReserve = new SpaceReserve(directory.toPath().resolve("send-reserve"), SEND_RESERVE_BYTES);
+    rewriteReserve = new SpaceReserve(directory.toPath().resolve("rewrite-reserve"), segmentBytes);
   }
 
   /** Runs the write of a new event, which gets no reserved space. */
   synchronized void runAppend(DiskOperation append) throws IOException {
     sendReserve.allocateSpace();
+    rewriteReserve.allocateSpace();
     sharedReserve.allocateSpace();
     append.runOperation();
   }
@@ -46,6 +51,7 @@ final class QueueReserve {
    */
   synchronized void runResend(long byteCount, DiskOperation append) throws IOException {
     sendReserve.allocateSpace();
+    sharedReserve.runWrite(rewriteReserve::allocateSpace);
     try {
       sharedReserve.runWrite(() -> requireFreeBytes(byteCount + SEND_RESERVE_BYTES));
     } catch (IOException e) {
@@ -75,11 +81,16 @@ final class QueueReserve {
    * because a copy that does not fit fills the file system until it has failed.
    */
   synchronized void runCopy(DiskOperation copy) throws IOException {
-    sharedReserve.runWrite(
+    DiskOperation write =
         () -> {
           sendReserve.allocateSpace();
           copy.runOperation();
-        });
+        };
+    try {
+      sharedReserve.runWrite(write);
+    } catch (IOException e) {
+      rewriteReserve.runWrite(write);
+    }
   }
 
   /** Runs a repeatable write that may take all reserved space. */

@@ -157,7 +157,7 @@ class FullDiskTest {
 
   @Test
   void keepsReserveAndOneSegmentFreeOfUndeliverableCopies() throws Exception {
-    File disk = createDisk(3 << 20);
+    File disk = createDisk(4 << 20);
     var reserve = new QueueReserve(disk, 20 << 20);
 
     assertThatIOException()
@@ -175,7 +175,7 @@ class FullDiskTest {
 
   @Test
   void resendsIntoTheReserve() throws Exception {
-    File disk = createDisk(3 << 20);
+    File disk = createDisk(4 << 20);
     var reserve = new QueueReserve(disk, 20 << 20);
     reserve.runAppend(() -> writeBytes(disk, (int) disk.getUsableSpace()));
 
@@ -183,10 +183,9 @@ class FullDiskTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "t37-2", message = "segment rewrite")
   void keepsSpaceForSegmentRewriteAfterResends() throws Exception {
     int eventBytes = 16 << 10;
-    File disk = createDisk(3 << 20);
+    File disk = createDisk(4 << 20);
     var reserve = new QueueReserve(disk, 20 << 20);
     DiskOperation writeEvent = () -> writeBytes(disk, eventBytes);
     reserve.runAppend(() -> writeBytes(disk, (int) disk.getUsableSpace()));
