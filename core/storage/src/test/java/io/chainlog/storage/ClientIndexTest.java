@@ -4,10 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ClientPage;
+import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.protocol.ExpiringClientIds;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.TestBatches.Entry;
 import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -237,6 +241,30 @@ final class ClientIndexTest {
       indexBytes += fixture.disk.getFileSize(name);
     }
     assertThat(indexBytes).as("the index of an empty log").isLessThan(32 << 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ClusterVersion.RELEASE_1_1, ClusterVersion.RELEASE_1_2})
+  void forgetsClientIdsADayAfterTheirExpiry(int clusterVersion) {
+    fixture.store.raiseClusterVersion(clusterVersion);
+    Instant now = Instant.parse("2027-03-01T00:00:00Z");
+    String expired = ExpiringClientIds.formatClientId("a", now.minus(Duration.ofHours(25)));
+    String recent = ExpiringClientIds.formatClientId("b", now.minus(Duration.ofHours(23)));
+    commitEntries(List.of(new Entry(expired, 5, 0), new Entry(recent, 5, 0), new Entry("c", 5, 0)));
+    trimAll(fixture);
+    getLog(fixture).raiseLastTimestamp(now.toEpochMilli());
+
+    for (int index = 0; index < 2000; index++) {
+      commitEntries(List.of(new Entry("client-" + index, 0, 0)));
+      fixture.runFor(10);
+    }
+    fixture.runFor(60_000);
+    fixture.restartProcess();
+
+    assertThat(findRequest(fixture, expired, 5))
+        .isEqualTo(clusterVersion == ClusterVersion.RELEASE_1_2 ? ABSENT : EXPIRED);
+    assertThat(findRequest(fixture, recent, 5)).isEqualTo(EXPIRED);
+    assertThat(findRequest(fixture, "c", 5)).isEqualTo(EXPIRED);
   }
 
   @Test

@@ -1,11 +1,13 @@
 package io.chainlog.replication.append;
 
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendRefusals;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.ClientIdExpiry;
 import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.RequestRefuser;
 import io.chainlog.storage.LogStore;
@@ -29,10 +31,12 @@ final class AppendAdmission {
   private final LogStore log;
   private final RequestRefuser refuser;
   private final AppendSequencer sequencer;
+  private final ClientIdExpiry expiry;
 
-  AppendAdmission(LogStore log, RequestRefuser refuser, AppendSequencer sequencer) {
-    this.log = log;
-    this.refuser = refuser;
+  AppendAdmission(AppendServices services, AppendSequencer sequencer) {
+    this.log = services.log();
+    this.refuser = services.refuser();
+    this.expiry = new ClientIdExpiry(log, services.clock());
     this.sequencer = sequencer;
   }
 
@@ -69,6 +73,14 @@ final class AppendAdmission {
             connection, append, offset, createReuseRefusal(connection, append, offset));
         return Outcome.FINISHED;
       }
+    }
+    String expiryRefusal =
+        expiry.findRefusal(
+            append.getBuffer(),
+            append.getEntryIndex() + EntryFormat.HEADER_BYTES,
+            EntryFormat.getPayloadIndex(append.getBuffer(), append.getEntryIndex()));
+    if (expiryRefusal != null) {
+      return refuseAppend(connection, append, ErrorCode.REQUEST_UNDECIDABLE, expiryRefusal);
     }
     if (append.skipNewEntries(log, AppendLookup.countAbsentEntries(ownLookup))
         < append.getEntryCount()) {

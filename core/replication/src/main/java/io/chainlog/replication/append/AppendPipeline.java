@@ -47,7 +47,7 @@ public final class AppendPipeline {
             services.latencies().append(),
             services.scheduler()::getMonotonicNanos,
             sequencer.getEntries().getEndOffset());
-    this.admission = new AppendAdmission(services.log(), services.refuser(), sequencer);
+    this.admission = new AppendAdmission(services, sequencer);
     this.heldAccount = services.appendBudget().held.openAccount();
     this.clientQueues = new ClientQueues(services, sequencer.getEntries(), this::admitHeldAppend);
   }

@@ -6,6 +6,7 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.ClientIdExpiry;
 import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.storage.LogStore;
@@ -169,6 +170,9 @@ final class ReadQueries {
         query.clientId().getBytes(StandardCharsets.UTF_8),
         highestId -> {
           diskQueryCount--;
+          if (refuseIfExpired(connection, query.correlationId(), query.clientId())) {
+            return;
+          }
           if (highestId.isPresent()) {
             connection.sendResponse(
                 new Response.QueryResult(query.correlationId(), highestId.getAsLong()));
@@ -192,6 +196,9 @@ final class ReadQueries {
             /* comparedBytes= */ 0,
             result -> {
               diskQueryCount--;
+              if (refuseIfExpired(connection, correlationId, query.clientId())) {
+                return;
+              }
               switch (result) {
                 case LookupResult.Found found ->
                     connection.sendResponse(
@@ -220,6 +227,18 @@ final class ReadQueries {
                     refusals.refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
               }
             });
+  }
+
+  /** Follows the lookup, during which the index may have forgotten the client id. */
+  private boolean refuseIfExpired(ClientConnection connection, int correlationId, String clientId) {
+    byte[] bytes = clientId.getBytes(StandardCharsets.UTF_8);
+    String refusal = new ClientIdExpiry(log, services.clock()).findRefusal(bytes, 0, bytes.length);
+    if (refusal != null) {
+      services
+          .refuser()
+          .refuseRequest(connection, correlationId, ErrorCode.REQUEST_UNDECIDABLE, refusal);
+    }
+    return refusal != null;
   }
 
   private void findSizeBoundary(ClientConnection connection, Request.FindSizeBoundary query) {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The set of committed request ids, and the highest of them, for every client of every log of a
  * store. An id is added when its entry commits and is never removed, so trimming does not concern
- * the index, and any two parts of it merge by union.
+ * the index, and any two parts of it merge by union. Only a client id that has expired, and that
+ * every replica therefore refuses, is dropped by a merge.
  *
  * <p>Each id is in a run or, until the next checkpoint, in memory. Adding one never reads the disk.
  * A cache of two generations decides a rising id; a miss needs a {@link ClientQuery}. Memory is

@@ -1,6 +1,7 @@
 package io.chainlog.storage.dedup;
 
 import io.chainlog.protocol.BigEndian;
+import io.chainlog.protocol.ExpiringClientIds;
 import io.chainlog.protocol.MalformedDataException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -89,6 +90,10 @@ final class ClientKey implements Comparable<ClientKey> {
 
   int getIndexId() {
     return BigEndian.getInt(bytes, 0);
+  }
+
+  long parseExpiryMs() {
+    return ExpiringClientIds.parseExpiryMs(bytes, CLIENT_ID_INDEX, bytes.length - 1);
   }
 
   Kind getKind() {

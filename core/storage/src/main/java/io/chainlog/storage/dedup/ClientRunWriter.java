@@ -7,7 +7,6 @@ import io.chainlog.storage.format.TreeRow;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one run in bounded steps, which block. After an exception it starts again. */
@@ -30,21 +29,29 @@ public final class ClientRunWriter {
     this.sourceFactory = sourceFactory;
   }
 
-  /** Prepares the union of the reader's runs, without the rows of deleted replicas. */
+  /**
+   * Prepares the union of the reader's runs, without the rows of deleted replicas and of client ids
+   * that expired before their replica's limit.
+   *
+   * @param expiryLimitsMs has a limit for the index id of each replica that exists
+   */
   public static ClientRunWriter prepareMerge(
-      StoreFile file, ClientRunReader reader, Set<Integer> liveIndexIds) {
+      StoreFile file, ClientRunReader reader, Map<Integer, Long> expiryLimitsMs) {
     return new ClientRunWriter(
         file,
         () -> {
           reader.seekRange(ClientKey.createSectionStart(0, Kind.HIGHEST), 0);
           return () -> {
-            IdRange range = reader.readRange();
-            while (range != null && !liveIndexIds.contains(range.key().getIndexId())) {
-              int nextIndexId = range.key().getIndexId() + 1;
-              reader.seekRange(ClientKey.createSectionStart(nextIndexId, Kind.HIGHEST), 0);
-              range = reader.readRange();
+            for (IdRange range; (range = reader.readRange()) != null; ) {
+              int indexId = range.key().getIndexId();
+              Long limitMs = expiryLimitsMs.get(indexId);
+              if (limitMs == null) {
+                reader.seekRange(ClientKey.createSectionStart(indexId + 1, Kind.HIGHEST), 0);
+              } else if (range.key().parseExpiryMs() >= limitMs) {
+                return range;
+              }
             }
-            return range;
+            return null;
           };
         });
   }

@@ -1,5 +1,6 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.storage.dedup.ClientRun;
 import io.chainlog.storage.dedup.ClientRunReader;
 import io.chainlog.storage.dedup.ClientRunWriter;
@@ -7,9 +8,11 @@ import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Merges the runs of the client index, and rewrites them after damage to one copy or the deletion
@@ -20,6 +23,9 @@ final class ClientMerger {
   private static final int DATA_BYTES_PER_RUN_BYTE = 128;
 
   private static final long READ_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(256);
+
+  /** Another replica may import this index while its clock and its last timestamp are behind. */
+  private static final long EXPIRY_MARGIN_MS = TimeUnit.DAYS.toMillis(1);
 
   private final StoreRuntime runtime;
   private final StoreState storeState;
@@ -113,7 +119,7 @@ final class ClientMerger {
     var reader = new ClientRunReader(runtime.directory(), inputs);
     StoreFile outputFile = storeState.allocateFile(StoreFile.Kind.CLIENT_RUN);
     ClientRunWriter writer =
-        ClientRunWriter.prepareMerge(outputFile, reader, indexIds)
+        ClientRunWriter.prepareMerge(outputFile, reader, computeExpiryLimitsMs())
             .withLogIds(storeState.getLogIdsByIndexId());
     writeRows(
         reader,
@@ -123,6 +129,18 @@ final class ClientMerger {
           postponeRun(reader.getUnreadableRun());
           finishMerge(inputs, writer.getRun(), /* isWritten= */ false);
         });
+  }
+
+  /**
+   * A head of release 1.1.0 refuses no expired client id, so none is forgotten while it can run.
+   */
+  private Map<Integer, Long> computeExpiryLimitsMs() {
+    boolean mayForget = storeState.clusterVersion >= ClusterVersion.RELEASE_1_2;
+    return storeState.logs.values().stream()
+        .collect(
+            Collectors.toMap(
+                log -> log.clients.indexId,
+                log -> mayForget ? log.lastTimestampMs - EXPIRY_MARGIN_MS : 0));
   }
 
   private void postponeRun(ClientRun run) {

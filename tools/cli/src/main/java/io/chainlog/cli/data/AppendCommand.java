@@ -11,7 +11,6 @@ import io.chainlog.cli.support.Converters;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cli.support.StandardOutput;
 import io.chainlog.cli.support.UsageException;
-import io.chainlog.client.AppendResult;
 import io.chainlog.client.AutomaticRequestIds;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.Destination;
@@ -20,16 +19,17 @@ import io.chainlog.client.TopicLayout;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ExpiringClientIds;
 import io.chainlog.protocol.Header;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -39,6 +39,9 @@ import picocli.CommandLine.Option;
 /** {@code chainlog append}. */
 @Command(description = "Append each line of standard input to a log.", sortOptions = false)
 public final class AppendCommand implements Callable<Integer> {
+  /** For this long a failed run can be repeated. Then the log forgets its generated client id. */
+  private static final Duration ID_LIFETIME = Duration.ofDays(30);
+
   static final class Target {
     @Option(names = "--log", paramLabel = "N", description = "The log's index, from 0.")
     int logIndex;
@@ -89,7 +92,11 @@ public final class AppendCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    String id = requireNonNullElseGet(clientId, () -> "cli-" + UUID.randomUUID());
+    String randomId = "cli-" + UUID.randomUUID();
+    String id =
+        requireNonNullElseGet(
+            clientId,
+            () -> ExpiringClientIds.formatClientId(randomId, Instant.now().plus(ID_LIFETIME)));
     if (id.isEmpty() || id.getBytes(UTF_8).length > EntryFormat.MAX_CLIENT_ID_BYTES) {
       throw new UsageException(
           "--client-id must have 1 to %d bytes".formatted(EntryFormat.MAX_CLIENT_ID_BYTES));
@@ -104,7 +111,8 @@ public final class AppendCommand implements Callable<Integer> {
     TopicLayout layout = awaitResult(client.getTopicLayout(topic));
     LogName log = resolveLog(layout, requireNonNull(target));
     var output = new StandardOutput();
-    Consumer<AppendResult> printer = format.isJson() ? createJsonPrinter(output, id) : _ -> {};
+    LineAppender.AcknowledgementPrinter printer =
+        format.isJson() ? createJsonPrinter(output) : (_, _) -> {};
     var pipeline =
         new LineAppender(
             client,
@@ -114,6 +122,9 @@ public final class AppendCommand implements Callable<Integer> {
             createExtension(),
             connection.getTimeout(),
             printer);
+    if (clientId == null) {
+      pipeline.setReplacementClientId(randomId);
+    }
     var lines =
         new LineReader(
             new FileInputStream(FileDescriptor.in), EntryFormat.MAX_PAYLOAD_BYTES, isRaw);
@@ -124,7 +135,8 @@ public final class AppendCommand implements Callable<Integer> {
       output.flushOutput();
     }
     if (firstRequestId != null && clientId == null) {
-      System.err.println("A repeat of this input is deduplicated only with --client-id " + id);
+      System.err.println(
+          "A repeat of this input is deduplicated only with --client-id " + pipeline.getClientId());
     }
     return 0;
   }
@@ -176,9 +188,9 @@ public final class AppendCommand implements Callable<Integer> {
             awaitResult(client.getHighestRequestId(log, clientId)), new SecureRandom());
   }
 
-  private static Consumer<AppendResult> createJsonPrinter(StandardOutput output, String clientId) {
+  private static LineAppender.AcknowledgementPrinter createJsonPrinter(StandardOutput output) {
     var writer = new JsonLineWriter(output);
-    return result ->
+    return (clientId, result) ->
         writer.writeObject(
             json ->
                 json.writeStringProperty("client_id", clientId)

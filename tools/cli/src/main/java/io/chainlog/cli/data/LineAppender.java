@@ -1,10 +1,12 @@
 package io.chainlog.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
 import io.chainlog.client.TopicLayout;
@@ -12,10 +14,12 @@ import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.ErrorCode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One monitor covers each submission and each result. A line is therefore either submitted
  * before a failure is seen, and the client ends it, or not submitted at all.
+ *
+ * <p>If a generated client id expires, the refused lines are submitted again under another one.
  */
 final class LineAppender {
   /** Far above the window, so that the client never waits for space while the monitor is held. */
@@ -31,7 +37,13 @@ final class LineAppender {
 
   private static final int LINE_OVERHEAD_BYTES = 192;
 
-  private final ChainlogClient client;
+  /** Receives each acknowledgement with the client id that it was sent under. */
+  interface AcknowledgementPrinter {
+    void printResult(String clientId, AppendResult result);
+  }
+
+  private record Line(NewEntry entry, int byteCount, long submitNanos) {}
+
   private final TopicLayout layout;
   private final LogName log;
   private final long firstRequestId;
@@ -40,7 +52,7 @@ final class LineAppender {
   /** What an append takes beside its line, including the key and the headers. */
   private final int overheadBytes;
 
-  private final Consumer<AppendResult> acknowledgementPrinter;
+  private final AcknowledgementPrinter acknowledgementPrinter;
   private final CompletableFuture<String> completion = new CompletableFuture<>();
 
   private final AppendWindow window;
@@ -49,6 +61,16 @@ final class LineAppender {
   private final Executor outputExecutor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("output").factory());
 
+  /** The lines that were refused because the client id has expired, and their successors. */
+  private final List<Line> expiredLines = new ArrayList<>();
+
+  private ChainlogClient client;
+  private @Nullable String replacementClientId;
+
+  /** The lines that were acknowledged under the former client id. */
+  private long formerLineCount;
+
+  private int inFlightCount;
   private boolean isWaitingForWindow;
   private long submittedCount;
   private long resultCount;
@@ -66,7 +88,7 @@ final class LineAppender {
       long firstRequestId,
       EntryExtension extension,
       Duration timeout,
-      Consumer<AppendResult> acknowledgementPrinter) {
+      AcknowledgementPrinter acknowledgementPrinter) {
     this.window = new AppendWindow(timeout);
     this.client = client;
     this.layout = layout;
@@ -77,6 +99,15 @@ final class LineAppender {
     overheadBytes =
         LINE_OVERHEAD_BYTES + emptyEntry.encodeEntry(client.getClientId().getBytes(UTF_8)).length;
     this.acknowledgementPrinter = acknowledgementPrinter;
+  }
+
+  synchronized String getClientId() {
+    return client.getClientId();
+  }
+
+  /** Must precede {@link #startAppending}. */
+  void setReplacementClientId(String clientId) {
+    replacementClientId = clientId;
   }
 
   /** Returns a future of the summary line. It can fail while the input is blocked. */
@@ -102,7 +133,7 @@ final class LineAppender {
   /** Returns false, without submitting {@code line}, if an earlier line has failed. */
   private synchronized boolean submitLine(byte[] line) throws InterruptedException {
     isWaitingForWindow = window.isFull();
-    while (isWaitingForWindow) {
+    while (isWaitingForWindow || !expiredLines.isEmpty()) {
       wait();
     }
     if (earliestFailure != null) {
@@ -114,13 +145,15 @@ final class LineAppender {
     }
     int byteCount = line.length + overheadBytes;
     window.addAppend(byteCount);
-    long submitNanos = System.nanoTime();
     submittedCount++;
-    client.appendToTopic(
-        layout,
-        new NewEntry(log, line, requestId, extension),
-        result -> handleResult(result, byteCount, System.nanoTime() - submitNanos));
+    appendLine(
+        new Line(new NewEntry(log, line, requestId, extension), byteCount, System.nanoTime()));
     return true;
+  }
+
+  private void appendLine(Line line) {
+    inFlightCount++;
+    client.appendToTopic(layout, line.entry(), result -> handleResult(line, result));
   }
 
   private synchronized void handleInputEnd(@Nullable Exception failure) {
@@ -129,7 +162,43 @@ final class LineAppender {
     completeIfSettled();
   }
 
-  private synchronized void handleResult(AppendResult result, int byteCount, long latencyNanos) {
+  private synchronized void handleResult(Line line, AppendResult result) {
+    inFlightCount--;
+    if (replacementClientId != null
+        && earliestFailure == null
+        && result.status() == AppendResult.Status.REFUSED
+        && (result.errorCode() == ErrorCode.REQUEST_UNDECIDABLE || !expiredLines.isEmpty())) {
+      expiredLines.add(line);
+    } else {
+      recordResult(line, result);
+    }
+    if (inFlightCount == 0 && !expiredLines.isEmpty()) {
+      repeatExpiredLines();
+    }
+  }
+
+  /** After a failure of another kind, such as an unknown outcome, nothing may be appended. */
+  private void repeatExpiredLines() {
+    List<Line> lines = new ArrayList<>(expiredLines);
+    lines.sort(Comparator.comparingLong(line -> line.entry().requestId()));
+    expiredLines.clear();
+    if (earliestFailure == null) {
+      client = client.withClientId(requireNonNull(replacementClientId));
+      replacementClientId = null;
+      formerLineCount = acknowledgedCount;
+      lines.forEach(this::appendLine);
+    } else {
+      var cause = new ChainlogException(ErrorCode.REQUEST_UNDECIDABLE, "the client id has expired");
+      lines.forEach(
+          line -> recordResult(line, AppendResult.createRefusal(line.entry().requestId(), cause)));
+    }
+    notifyAll();
+  }
+
+  private void recordResult(Line line, AppendResult result) {
+    String clientId = client.getClientId();
+    int byteCount = line.byteCount();
+    long latencyNanos = System.nanoTime() - line.submitNanos();
     if (result.isAcknowledged()) {
       acknowledgedCount++;
       lowestOffset = Math.min(lowestOffset, result.offset());
@@ -141,7 +210,7 @@ final class LineAppender {
         () -> {
           try {
             if (result.isAcknowledged()) {
-              acknowledgementPrinter.accept(result);
+              acknowledgementPrinter.printResult(clientId, result);
             }
             finishLine(byteCount, latencyNanos);
           } catch (RuntimeException e) {
@@ -190,8 +259,13 @@ final class LineAppender {
                 || earliestFailure.errorCode() == ErrorCode.REQUEST_UNDECIDABLE);
     String advice =
         (hasUnknownOutcome || acknowledgedCount > 0) && !isIdRefused
-            ? "; to retry, repeat the input with --client-id %s --request-id %d"
-                .formatted(quoteForShell(client.getClientId()), firstRequestId)
+            ? "; to retry, repeat the input%s with --client-id %s --request-id %d"
+                .formatted(
+                    formerLineCount == 0
+                        ? ""
+                        : " without its first %d entries".formatted(formerLineCount),
+                    quoteForShell(client.getClientId()),
+                    firstRequestId + formerLineCount)
             : "";
     completion.completeExceptionally(
         new CommandException("%s%s (%d acknowledged)".formatted(cause, advice, acknowledgedCount)));
