@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Destination permits LogName, Destination.Key {
   String topic();
 
-  /** Returns the index of the log in a topic of {@code logCount} logs; it may be out of range. */
-  int selectLogIndex(int logCount);
-
   static Destination ofKey(String topic, String key) {
     return ofKey(topic, key.getBytes(StandardCharsets.UTF_8));
   }
@@ -42,11 +39,6 @@ public sealed interface Destination permits LogName, Destination.Key {
     @Override
     public int hashCode() {
       return 31 * topic.hashCode() + Long.hashCode(keyHash);
-    }
-
-    @Override
-    public int selectLogIndex(int logCount) {
-      return KeyHash.reduceHash(keyHash, logCount);
     }
   }
 }

@@ -16,8 +16,11 @@ public record TopicLayout(long topicId, int logCount, KeyHashType keyHash) {
 
   /** Returns -1 for a key of which only a hash of another type than {@code keyHash} is known. */
   public int selectLogIndex(Destination destination) {
-    if (keyHash == KeyHashType.CRC32C || !(destination instanceof Destination.Key key)) {
-      return destination.selectLogIndex(logCount);
+    if (!(destination instanceof Destination.Key key)) {
+      return ((LogName) destination).index();
+    }
+    if (keyHash == KeyHashType.CRC32C) {
+      return KeyHash.reduceHash(key.keyHash(), logCount);
     }
     return key.key() != null && KeyHash.computeHash(key.key()) == key.keyHash()
         ? keyHash.selectLogIndex(key.key(), logCount)

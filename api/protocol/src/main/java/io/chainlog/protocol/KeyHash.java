@@ -2,7 +2,7 @@ package io.chainlog.protocol;
 
 import java.nio.charset.StandardCharsets;
 
-/** The one mapping from a key to a log: the key's unsigned CRC32C modulo the topic's log count. */
+/** {@link KeyHashType#CRC32C}: a key's unsigned CRC32C modulo the log count. */
 public final class KeyHash {
   private KeyHash() {}
 

@@ -14,6 +14,11 @@ public enum KeyHashType {
   /** The default of librdkafka. */
   CRC32(2);
 
+  /**
+   * The hash of new topics. Kafka Streams joins only topics that its own partitioner could write.
+   */
+  public static final KeyHashType DEFAULT = MURMUR2;
+
   private final int wireValue;
 
   KeyHashType(int wireValue) {

@@ -52,7 +52,7 @@ public record TopicDescriptor(
         retentionBytes,
         retentionMs,
         false,
-        KeyHashType.CRC32C,
+        KeyHashType.DEFAULT,
         null,
         0,
         ArchiveSettings.NONE);

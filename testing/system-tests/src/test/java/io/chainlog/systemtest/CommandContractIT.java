@@ -205,18 +205,17 @@ final class CommandContractIT {
 
   @Test
   void routesKeyByPublishedHash() {
-    cli.runCommand("topic create parcels --logs 3").assertSuccess();
+    cli.runCommand("topic create parcels --logs 3 --key-hash crc32c").assertSuccess();
 
     JsonNode acknowledgement =
         cli.runCommand("append --topic parcels --key parcel-17 --json", "x").parseJson();
 
     assertThat(acknowledgement.get("log").asInt())
         .isEqualTo(KeyHash.selectLogIndex("parcel-17", 3));
+    cli.runCommand("topic create parcels --logs 3").assertSuccess();
     assertThat(cli.runCommand("topic list --json").parseJsonLines())
-        .extracting(topic -> topic.get("name").asString())
-        .contains("default", "parcels");
-    assertThat(cli.runCommand("topic list --json").parseJsonLines())
-        .allMatch(topic -> topic.get("key_hash").asString().equals("crc32c"));
+        .extracting(topic -> topic.get("name").asString() + " " + topic.get("key_hash").asString())
+        .contains("default murmur2", "parcels crc32c");
     cli.runCommand("topic create parcels --logs 3 --key-hash murmur2")
         .assertFailure("key hash is crc32c");
   }

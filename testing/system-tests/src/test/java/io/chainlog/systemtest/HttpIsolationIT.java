@@ -2,9 +2,9 @@ package io.chainlog.systemtest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainlog.client.Destination;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
+import io.chainlog.protocol.KeyHashType;
 import io.chainlog.systemtest.support.Clusters;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -61,8 +61,7 @@ final class HttpIsolationIT {
             .mapToObj(index -> "parcel-" + index)
             .filter(
                 name ->
-                    Destination.ofKey("default", name.getBytes(StandardCharsets.UTF_8))
-                            .selectLogIndex(2)
+                    KeyHashType.DEFAULT.selectLogIndex(name.getBytes(StandardCharsets.UTF_8), 2)
                         == logIndex)
             .findFirst()
             .orElseThrow();

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.client.checkpoint.CheckpointId;
@@ -132,6 +133,28 @@ final class KafkaIT {
         .isEqualTo("400,parcel-2,site=rome,native");
   }
 
+  /** A join in Kafka Streams pairs equal partition numbers. */
+  @Test
+  void selectsOnePartitionForAKeyHoweverTheTopicWasCreated() throws Exception {
+    startCluster(createOptions(directory, 1, 4));
+    Cli cli = Cli.createCli(cluster);
+    cli.runCommand("topic create tariffs --logs 4 --chain-length 1").assertSuccess();
+    try (Admin admin = Admin.create(settings)) {
+      admin.createTopics(List.of(new NewTopic("scans", 4, (short) 1))).all().get();
+    }
+
+    try (var producer = createProducer(Map.of());
+        var client = ChainlogClient.connect(cluster.createClientOptions().build(), "scanner")) {
+      for (String topic : List.of("default", "tariffs", "scans")) {
+        for (int index = 0; index < 20; index++) {
+          String key = "parcel-" + index;
+          assertThat(client.append(Destination.ofKey(topic, key), new byte[1]).join().logIndex())
+              .isEqualTo(producer.send(new ProducerRecord<>(topic, key, "scan")).get().partition());
+        }
+      }
+    }
+  }
+
   @Test
   void refusesUnsafeAndUnsupportedRequestsByName() throws Exception {
     startCluster(createOptions(directory, 1, 4));
@@ -155,7 +178,7 @@ final class KafkaIT {
     assertThatThrownBy(() -> produceRecord(Map.of("enable.idempotence", false), null))
         .hasMessageContaining("set enable.idempotence=true");
     assertThatThrownBy(() -> produceRecord(Map.of(), "parcel-1"))
-        .hasMessageContainingAll("partition 2, not 0", "partitioner.class");
+        .hasMessageContainingAll("partition 1, not 0", "partitioner.class");
     try (var producer = createProducer(Map.of("transactional.id", "t"))) {
       assertThatThrownBy(producer::initTransactions)
           .hasStackTraceContaining("TransactionalIdAuthorization");

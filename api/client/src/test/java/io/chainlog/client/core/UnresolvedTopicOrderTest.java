@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
+import io.chainlog.client.TopicLayout;
 import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.KeyHashType;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -115,7 +117,9 @@ class UnresolvedTopicOrderTest {
   private static Destination findKey(String prefix, int logIndex) {
     return IntStream.range(0, 100)
         .mapToObj(index -> Destination.ofKey(LOG.topic(), prefix + index))
-        .filter(key -> key.selectLogIndex(LOG_COUNT) == logIndex)
+        .filter(
+            key ->
+                new TopicLayout(1, LOG_COUNT, KeyHashType.CRC32C).selectLogIndex(key) == logIndex)
         .findFirst()
         .orElseThrow();
   }

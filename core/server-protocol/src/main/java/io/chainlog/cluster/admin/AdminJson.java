@@ -70,7 +70,7 @@ public final class AdminJson {
       // Release 1.0.0 sends no key hash and no preview flag.
       if (tree instanceof ObjectNode object
           && object.path("type").asString("").equals("CreateTopic")) {
-        object.putIfAbsent("key_hash", MAPPER.valueToTree(KeyHashType.CRC32C));
+        object.putIfAbsent("key_hash", MAPPER.valueToTree(KeyHashType.DEFAULT));
         object.putIfAbsent("preview", object.booleanNode(false));
       }
       value = MAPPER.treeToValue(tree, type);

@@ -112,7 +112,7 @@ public sealed interface AdminRequest {
           minChainLength,
           retentionBytes,
           retentionMs,
-          KeyHashType.CRC32C);
+          KeyHashType.DEFAULT);
     }
   }
 

@@ -69,7 +69,7 @@ final class TopicConfigs {
               parseLimit(removeConfig(configs, RETENTION_BYTES, UNLIMITED)),
               parseLimit(removeConfig(configs, RETENTION_MS, UNLIMITED)),
               KeyHashType.parseType(
-                  removeConfig(configs, KEY_HASH, KeyHashType.MURMUR2.getSettingValue())),
+                  removeConfig(configs, KEY_HASH, KeyHashType.DEFAULT.getSettingValue())),
               isPreview);
     } catch (IllegalArgumentException e) {
       throw Errors.INVALID_CONFIG.exception(

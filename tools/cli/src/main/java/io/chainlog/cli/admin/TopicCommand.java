@@ -9,9 +9,11 @@ import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cli.support.Converters;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cli.support.TextTable;
+import io.chainlog.client.ChainlogException;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.KeyHashType;
 import java.time.Duration;
 import java.util.List;
@@ -107,8 +109,8 @@ public final class TopicCommand {
         names = "--key-hash",
         paramLabel = "HASH",
         description =
-            "Maps keys to logs: crc32c, murmur2 (Kafka's Java client) or crc32 (librdkafka). Default: crc32c.")
-    String keyHash = KeyHashType.CRC32C.getSettingValue();
+            "Maps keys to logs: murmur2 (Kafka's Java client), crc32 (librdkafka) or crc32c. Default: murmur2.")
+    @Nullable String keyHash;
   }
 
   @Command(name = "create", description = "Create a topic, unless it exists with these settings.")
@@ -128,10 +130,29 @@ public final class TopicCommand {
                 : limitMinChainLength(DEFAULT_MIN_CHAIN_LENGTH, shape.chainLength),
             retention.getBytes(0),
             retention.getAgeMs(0),
-            KeyHashType.parseType(shape.keyHash),
+            shape.keyHash == null
+                ? fetchKeyHash(connection, topic)
+                : KeyHashType.parseType(shape.keyHash),
             /* preview= */ false,
             shape.minSites),
         output);
+  }
+
+  /** An existing topic keeps its hash, so the command that created it can be repeated. */
+  private static KeyHashType fetchKeyHash(ConnectionOptions connection, String name) {
+    try {
+      return fetchTopics(connection).stream()
+          .filter(topic -> topic.name().equals(name))
+          .map(topic -> KeyHashType.parseType(topic.keyHash()))
+          .findAny()
+          .orElse(KeyHashType.DEFAULT);
+    } catch (ChainlogException e) {
+      // A credential for some topics can create them, but cannot list any.
+      if (e.getErrorCode() != ErrorCode.PERMISSION_DENIED) {
+        throw e;
+      }
+      return KeyHashType.DEFAULT;
+    }
   }
 
   @Command(name = "list", description = "List the topics.")
