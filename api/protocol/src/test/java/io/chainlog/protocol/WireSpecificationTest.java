@@ -26,7 +26,7 @@ class WireSpecificationTest {
   @Test
   void matchesTheKeyHashVectors() {
     List<MatchResult> rows =
-        Pattern.compile("\\| `\"(.*)\"` \\| `0x(\\w{8})` \\| (\\d+) \\| (\\d+) \\|")
+        Pattern.compile("\\| `\"(.*)\"` \\| `0x(\\w{8})` \\| (\\d+) \\| (\\d+) \\| (\\d+) \\|")
             .matcher(specification)
             .results()
             .toList();
@@ -38,6 +38,8 @@ class WireSpecificationTest {
           .isEqualTo(Long.parseLong(row.group(2), 16));
       assertThat(KeyHash.selectLogIndex(key, 7)).isEqualTo(Integer.parseInt(row.group(3)));
       assertThat(KeyHash.selectLogIndex(key, 64)).isEqualTo(Integer.parseInt(row.group(4)));
+      assertThat(KeyHashType.DEFAULT.selectLogIndex(key.getBytes(UTF_8), 64))
+          .isEqualTo(Integer.parseInt(row.group(5)));
     }
   }
 
