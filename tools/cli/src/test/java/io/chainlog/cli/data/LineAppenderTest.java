@@ -53,6 +53,7 @@ class LineAppenderTest {
   }
 
   @Test
+  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes no other lazy source.
   void appendsEachLineOnceAndInOrderWhileItsClientIdExpires(@TempDir Path directory)
       throws Exception {
     var log = new LogName("default", 0);
