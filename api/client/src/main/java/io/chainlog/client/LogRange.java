@@ -1,4 +1,57 @@
 package io.chainlog.client;
 
-/** A log holds the offsets from {@code startOffset} to {@code latestOffset} (exclusive). */
-public record LogRange(long startOffset, long latestOffset) {}
+import io.chainlog.protocol.LogGap;
+import java.util.List;
+
+/**
+ * A log holds the offsets from {@code startOffset} to {@code latestOffset} (exclusive), except its
+ * {@code gaps}, which are in ascending order. Only an accepted data loss leaves one.
+ */
+public record LogRange(long startOffset, long latestOffset, List<LogGap> gaps) {
+  public LogRange(long startOffset, long latestOffset) {
+    this(startOffset, latestOffset, List.of());
+  }
+
+  /** Counts the offsets between the bounds, without those that were skipped after a lost end. */
+  public long countEntries(long fromOffset, long toOffset) {
+    long entryCount = toOffset - fromOffset;
+    for (LogGap gap : gaps) {
+      if (gap.kind() == LogGap.Kind.END) {
+        entryCount -=
+            Math.max(
+                0, Math.min(toOffset, gap.toOffset()) - Math.max(fromOffset, gap.fromOffset()));
+      }
+    }
+    return entryCount;
+  }
+
+  /** Returns {@code offset}, or the end of the gap of a lost end that contains it. */
+  public long skipLostEnd(long offset) {
+    for (LogGap gap : gaps) {
+      if (gap.kind() == LogGap.Kind.END && gap.fromOffset() <= offset && offset < gap.toOffset()) {
+        return gap.toOffset();
+      }
+    }
+    return offset;
+  }
+
+  /** Returns the end of the last gap whose request ids were lost too, or 0. */
+  public long findEndOfLostIds() {
+    return gaps.stream()
+        .filter(gap -> gap.kind() != LogGap.Kind.ENTRIES)
+        .mapToLong(LogGap::toOffset)
+        .reduce(0, Math::max);
+  }
+
+  /** Returns the offset of the last {@code entryCount} entries, or the start offset. */
+  public long findOffsetBeforeEnd(long entryCount) {
+    long offset = latestOffset - Math.min(entryCount, latestOffset);
+    for (int index = gaps.size() - 1; index >= 0; index--) {
+      LogGap gap = gaps.get(index);
+      if (gap.kind() == LogGap.Kind.END && offset < gap.toOffset()) {
+        offset -= gap.toOffset() - gap.fromOffset();
+      }
+    }
+    return Math.max(startOffset, offset);
+  }
+}

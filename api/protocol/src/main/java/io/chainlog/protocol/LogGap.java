@@ -4,16 +4,35 @@ package io.chainlog.protocol;
  * Offsets without entries, after an operator has accepted a loss. {@code toOffset} is exclusive.
  */
 public record LogGap(long fromOffset, long toOffset, Kind kind) {
-  /** What was lost. The wire format has the ordinal. */
+  /** What was lost. */
   public enum Kind {
     /** Committed entries inside the log. Each client's highest request id is still known. */
-    ENTRIES,
+    ENTRIES(0),
     /** Committed entries inside the log, and their request ids. */
-    ENTRIES_AND_IDS,
+    ENTRIES_AND_IDS(1),
     /**
      * The end of the log, with its request ids. The gap includes every offset that the lost chain
      * could have assigned, so its length is no number of entries.
      */
-    END
+    END(2);
+
+    private final int code;
+
+    Kind(int code) {
+      this.code = code;
+    }
+
+    int getCode() {
+      return code;
+    }
+
+    static Kind parseCode(int code) {
+      for (Kind kind : values()) {
+        if (kind.code == code) {
+          return kind;
+        }
+      }
+      throw new MalformedDataException("unknown gap kind=" + code);
+    }
   }
 }

@@ -27,7 +27,10 @@ public record ProtocolOptions(int bits) {
     return (bits & UNDECIDABLE_REQUESTS) != 0;
   }
 
-  /** Returns whether {@link Response.Welcome} lists the options that the node has granted. */
+  /**
+   * Returns whether {@link Response.Welcome} lists the options that the node has granted, and
+   * {@link Response.OffsetRange} the gaps.
+   */
   public boolean hasGrantedOptions() {
     return (bits & GRANTED_OPTIONS) != 0;
   }

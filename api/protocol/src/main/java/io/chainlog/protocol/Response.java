@@ -76,8 +76,16 @@ public sealed interface Response {
   record Entries(int correlationId, List<RecordBatch> batches, long latestOffset)
       implements Response {}
 
-  /** The log holds the offsets from {@code startOffset} to {@code latestOffset} (exclusive). */
-  record OffsetRange(int correlationId, long startOffset, long latestOffset) implements Response {}
+  /**
+   * The log holds the offsets from {@code startOffset} to {@code latestOffset} (exclusive), except
+   * {@code gaps}.
+   */
+  record OffsetRange(int correlationId, long startOffset, long latestOffset, List<LogGap> gaps)
+      implements Response {
+    public OffsetRange(int correlationId, long startOffset, long latestOffset) {
+      this(correlationId, startOffset, latestOffset, List.of());
+    }
+  }
 
   /** The answer to a query for one offset or one request id. */
   record QueryResult(int correlationId, long value) implements Response {}

@@ -94,6 +94,17 @@ public final class ResponseCodec {
       beginFrame(output, OFFSET_RANGE, correlationId)
           .writeLong(range.startOffset())
           .writeLong(range.latestOffset());
+      if (options.hasGrantedOptions() && !range.gaps().isEmpty()) {
+        output.writeInt(range.gaps().size());
+        range
+            .gaps()
+            .forEach(
+                gap ->
+                    output
+                        .writeLong(gap.fromOffset())
+                        .writeLong(gap.toOffset())
+                        .writeByte(gap.kind().getCode()));
+      }
     } else if (response instanceof Response.QueryResult result) {
       beginFrame(output, QUERY_RESULT, correlationId).writeLong(result.value());
     } else {
@@ -130,7 +141,12 @@ public final class ResponseCodec {
         long latestOffset = frame.readLong();
         yield new Response.Entries(id, readList(frame, Fields::readBatch), latestOffset);
       }
-      case OFFSET_RANGE -> new Response.OffsetRange(id, frame.readLong(), frame.readLong());
+      case OFFSET_RANGE ->
+          new Response.OffsetRange(
+              id,
+              frame.readLong(),
+              frame.readLong(),
+              frame.isReadable() ? readList(frame, ResponseCodec::readGap) : List.of());
       case QUERY_RESULT -> new Response.QueryResult(id, frame.readLong());
       case ADMIN -> new Response.Admin(id, readString(frame));
       default -> throw new MalformedDataException("unknown response type=" + type);
@@ -155,6 +171,12 @@ public final class ResponseCodec {
           "Welcome has options=%#x without their own bit".formatted(options.bits()));
     }
     return options;
+  }
+
+  private static LogGap readGap(ByteBuf frame) {
+    long fromOffset = frame.readLong();
+    long toOffset = frame.readLong();
+    return new LogGap(fromOffset, toOffset, LogGap.Kind.parseCode(frame.readUnsignedByte()));
   }
 
   private static void writeRoute(ByteBuf output, LogRoute route) {

@@ -206,7 +206,7 @@ final class Leadership {
 
   /** No process registers during a halt, so the table's addresses may be those of an original. */
   private void replaceHaltedReconciler(long nowMs) {
-    reconciler = new Reconciler(state, published, publisher, environment.usesStandbys(), nowMs);
+    reconciler = new Reconciler(state, published, publisher, environment, nowMs);
     reconciler.getRegistry().expectColdStart();
   }
 
@@ -342,6 +342,7 @@ final class Leadership {
                             getReconciler().getObserver(),
                             environment::getControllers,
                             environment::generateRandomLong,
+                            environment.getReservationStep(),
                             nowMs)
                         .planRequest(request, call.condition().baseRevision(), timeMs));
   }
@@ -404,7 +405,7 @@ final class Leadership {
   }
 
   private void becomeReady(long nowMs) {
-    reconciler = new Reconciler(state, published, publisher, environment.usesStandbys(), nowMs);
+    reconciler = new Reconciler(state, published, publisher, environment, nowMs);
     publisher.startLeadership(nowMs);
     guard.startObservation(environment.getRestoreId(), nowMs);
     followHalt(nowMs);

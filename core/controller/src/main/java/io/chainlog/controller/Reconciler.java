@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.admin.Adoption;
 import io.chainlog.controller.admin.TablePropagation;
@@ -7,6 +8,7 @@ import io.chainlog.controller.planning.Balancer;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.LogPlanner;
 import io.chainlog.controller.planning.Placement;
+import io.chainlog.controller.planning.ReservationPlanner;
 import io.chainlog.controller.planning.StandbyPlanner;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.retention.ArchiveRules;
@@ -56,6 +58,7 @@ final class Reconciler {
   private final ClusterState state;
   private final MembershipPublisher publisher;
   private final boolean usesStandbys;
+  private final long reservationStep;
   private final NodeRegistry registry;
   private final ClusterObserver observer;
   private final NavigableSet<Integer> changedLogs = new TreeSet<>();
@@ -75,6 +78,9 @@ final class Reconciler {
   /** By log id. They go out with the next change, or at the end of the sweep. */
   private final Map<Integer, Command.CommitOffset> commitOffsets = new TreeMap<>();
 
+  /** By name, the topics whose reservation the present decision raises. */
+  private final Map<String, TopicDescriptor> raisedTopics = new TreeMap<>();
+
   private int sweepTick;
   private long sweepCount;
   private boolean hasSweepEnded;
@@ -88,10 +94,11 @@ final class Reconciler {
       ClusterState state,
       PublishedState published,
       MembershipPublisher publisher,
-      boolean usesStandbys,
+      ControllerEnvironment environment,
       long nowMs) {
     this.publisher = publisher;
-    this.usesStandbys = usesStandbys;
+    usesStandbys = environment.usesStandbys();
+    reservationStep = environment.getReservationStep();
     this.state = state;
     registry = new NodeRegistry(state, published, nowMs, changedLogs::add);
     observer = new ClusterObserver(state, registry, published, nowMs);
@@ -163,6 +170,8 @@ final class Reconciler {
     boolean recordsOffsets = hasSweepEnded || commitOffsets.size() >= OFFSET_BATCH_SIZE;
     if (hasSweepEnded || !changedLogs.isEmpty()) {
       changes.addAll(planLogs(nowMs));
+      raisedTopics.values().forEach(topic -> changes.add(new Change.PutTopic(topic)));
+      raisedTopics.clear();
     }
     return submitChanges(submitter, changes, recordsOffsets, nowMs);
   }
@@ -274,6 +283,10 @@ final class Reconciler {
       commitOffsets.put(logId, new Command.CommitOffset(logId, view.getEpoch(), commitOffset));
     }
     observer.getArchiveLags().recordView(view, nowMs);
+    TopicDescriptor raised = ReservationPlanner.raiseReservation(view, reservationStep);
+    if (raised != null) {
+      raisedTopics.putIfAbsent(raised.name(), raised);
+    }
     LogPlanner.Plan plan = LogPlanner.planLog(view, placement);
     if (plan.settled()) {
       unsettledLogs.remove(logId);

@@ -253,6 +253,10 @@ class DataDirectoryTest {
     restartWithEmptyDirectory(cluster, node);
 
     declareLost(cluster, node);
+    cluster.runFor(1000);
+    assertThat(cluster.getStatus().logs().getFirst().waitReason())
+        .contains("only the restarted disk");
+    cluster.sendAdmin(new AdminRequest.ResumeLog("events", 0, false));
 
     cluster.waitUntilWhole(5000);
     cluster.assertRefusal(

@@ -158,6 +158,8 @@ class RecoveryTest {
     cluster.sendAdmin(new AdminRequest.DeclareNodeLost(tail.id, false));
     assertWaiting("chainlog node declare-lost " + head.id);
     cluster.sendAdmin(new AdminRequest.DeclareNodeLost(head.id, false));
+    assertWaiting("chainlog log resume");
+    cluster.sendAdmin(new AdminRequest.ResumeLog("events", 0, false));
     cluster.waitUntilWhole(10_000);
     assertThat(cluster.getMember(0)).isSameAs(middle);
   }

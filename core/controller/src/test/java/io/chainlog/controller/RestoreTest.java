@@ -331,7 +331,7 @@ class RestoreTest {
     cluster.waitUntilWhole(10_000);
 
     assertThat(cluster.nodes).allMatch(node -> node.rejection == null);
-    assertThat(cluster.listTopics()).isEqualTo(topics);
+    assertSameTopics(topics);
     assertThat(cluster.getStatus().clusterId()).isEqualTo(clusterId);
   }
 
@@ -353,7 +353,7 @@ class RestoreTest {
     cluster.runFor(10_000);
     cluster.sendAdmin(ADOPT);
     cluster.waitUntilWhole(10_000);
-    assertThat(cluster.listTopics()).isEqualTo(topics);
+    assertSameTopics(topics);
   }
 
   @Test
@@ -1106,5 +1106,12 @@ class RestoreTest {
     cluster.runFor(5000);
 
     assertThat(cluster.getStatus().halt()).contains("whose decisions the leader lacks");
+  }
+
+  /** An adoption changes only the end of each reservation. */
+  private void assertSameTopics(List<TopicDescriptor> topics) {
+    assertThat(cluster.listTopics())
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("reservation.endOffset")
+        .isEqualTo(topics);
   }
 }

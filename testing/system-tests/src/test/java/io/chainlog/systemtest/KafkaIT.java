@@ -15,6 +15,7 @@ import io.chainlog.client.ReadPosition;
 import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.client.checkpoint.CheckpointTopic;
+import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalClusterOptions;
@@ -75,6 +76,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Kafka's Java client and kcat against a running cluster. */
 final class KafkaIT {
   private static final TopicPartition PARTITION = new TopicPartition("default", 0);
+
+  /** The first offset after a lost end, and of a re-created topic. */
+  private static final long RESUME_OFFSET = OffsetReservation.DEFAULT_STEP;
 
   @TempDir Path directory;
   private final Map<String, Object> settings = new HashMap<>();
@@ -268,10 +272,10 @@ final class KafkaIT {
       assertThat(admin.listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get())
           .isEmpty();
       waitForKey(consumer, "first");
-      // The offset equals the last one in the deleted topic, and must be stored nevertheless.
-      consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(1)));
+      consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(RESUME_OFFSET + 1)));
       assertThat(admin.listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get())
-          .isEqualTo(Map.of(PARTITION, new OffsetAndMetadata(1, fetchLeaderEpoch(), "")));
+          .isEqualTo(
+              Map.of(PARTITION, new OffsetAndMetadata(RESUME_OFFSET + 1, fetchLeaderEpoch(), "")));
     }
   }
 
@@ -309,7 +313,7 @@ final class KafkaIT {
         waitForKey(each, "lost");
       }
       loseLastRecord();
-      assertThat(produceRecord(Map.of(), "first")).isEqualTo(1);
+      assertThat(produceRecord(Map.of(), "first")).isEqualTo(RESUME_OFFSET);
       produceRecord(Map.of(), "second");
 
       assertThat(pollKeysUntil(consumer, "second")).containsExactly("first", "second");
@@ -330,7 +334,7 @@ final class KafkaIT {
     try (var producer = createProducer(Map.of())) {
       assertThat(
               producer.send(new ProducerRecord<>(PARTITION.topic(), 1, null, "new")).get().offset())
-          .isZero();
+          .isEqualTo(RESUME_OFFSET);
     }
   }
 
@@ -409,7 +413,7 @@ final class KafkaIT {
           .isInstanceOf(CommitFailedException.class);
 
       assertThat(consumer.committed(Set.of(PARTITION)))
-          .containsEntry(PARTITION, new OffsetAndMetadata(0));
+          .containsEntry(PARTITION, new OffsetAndMetadata(RESUME_OFFSET));
       waitForKey(consumer, "first");
     }
   }
@@ -615,7 +619,7 @@ final class KafkaIT {
   }
 
   @Test
-  void acceptsOnlyCommitsOfTheNewHistoryAfterADataLoss() throws Exception {
+  void listsALostOffsetAsTheEndOfItsGap() throws Exception {
     produceAroundBackupWithSeparateCoordinator();
     try (var consumer = createConsumer(Map.of());
         Admin admin = Admin.create(settings)) {
@@ -628,17 +632,30 @@ final class KafkaIT {
       produceRecord(Map.of(), "second");
 
       var oldPosition = Map.of(PARTITION, new OffsetAndMetadata(2, oldEpoch, ""));
-      assertThatThrownBy(() -> admin.alterConsumerGroupOffsets("billing", oldPosition).all().get())
+      admin.alterConsumerGroupOffsets("billing", oldPosition).all().get();
+      Clusters.createWait("a lag of two records")
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          admin
+                              .listConsumerGroupOffsets("billing")
+                              .partitionsToOffsetAndMetadata()
+                              .get())
+                      .extractingByKey(PARTITION)
+                      .returns(RESUME_OFFSET, OffsetAndMetadata::offset));
+      var skippingPosition =
+          Map.of(PARTITION, new OffsetAndMetadata(RESUME_OFFSET + 1, oldEpoch, ""));
+      assertThatThrownBy(
+              () -> admin.alterConsumerGroupOffsets("billing", skippingPosition).all().get())
           .hasMessageContaining("OffsetOutOfRange");
       assertThat(pollKeysUntil(consumer, "second")).containsExactly("first", "second");
       consumer.commitSync();
-      assertThat(getCommittedOffset(consumer).offset()).isEqualTo(3);
+      assertThat(getCommittedOffset(consumer).offset()).isEqualTo(RESUME_OFFSET + 2);
     }
   }
 
   @Test
-  @ExpectedFailure(bug = "K8", message = "commit after skipped records")
-  void refusesTheCommitOfAMemberThatHasSkippedReusedOffsets() throws Exception {
+  void deliversNewRecordsAtTheOffsetThatAMemberCommittedWithoutAnEpoch() throws Exception {
     produceAroundBackupWithSeparateCoordinator();
     LocalProcess coordinator = findHead("checkpoints", 0);
     String address = cluster.getKafkaBootstrap().get(cluster.getNodes().indexOf(coordinator));
@@ -648,9 +665,12 @@ final class KafkaIT {
     produceRecord(Map.of(), "first");
     produceRecord(Map.of(), "second");
 
-    assertThat(commitAsMember(address, "billing", member, 3))
-        .as("commit after skipped records")
-        .isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    assertThat(commitAsMember(address, "billing", member, 3)).isEqualTo(Errors.NONE);
+
+    try (var consumer = createConsumer(Map.of("auto.offset.reset", "latest"))) {
+      consumer.assign(List.of(PARTITION));
+      assertThat(pollKeysUntil(consumer, "second")).containsExactly("first", "second");
+    }
   }
 
   private static JoinGroupResponseData startSocketMember(String address, String groupId)
@@ -702,10 +722,10 @@ final class KafkaIT {
       loseLastRecord();
       produceRecord(Map.of(), "first");
 
-      commitOffset(admin, "billing", 1);
+      commitOffset(admin, "billing", 0);
       assertThat(admin.listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get())
           .extractingByKey(PARTITION)
-          .returns(1L, OffsetAndMetadata::offset);
+          .returns(0L, OffsetAndMetadata::offset);
     }
   }
 
@@ -720,7 +740,7 @@ final class KafkaIT {
       producer.send(record).get();
       loseLastRecord();
 
-      assertThat(producer.send(record).get().offset()).isEqualTo(1);
+      assertThat(producer.send(record).get().offset()).isEqualTo(RESUME_OFFSET);
     }
   }
 
@@ -776,8 +796,7 @@ final class KafkaIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "K8", message = "records at reused offsets")
-  void movesBackAConsumerWhosePositionHasNoLeaderEpoch() throws Exception {
+  void skipsNoRecordOfAConsumerWhosePositionHasNoLeaderEpoch() throws Exception {
     produceAroundBackup();
     try (var consumer = createConsumer(Map.of())) {
       consumer.assign(List.of(PARTITION));
@@ -786,9 +805,7 @@ final class KafkaIT {
       produceRecord(Map.of(), "first");
       produceRecord(Map.of(), "second");
 
-      assertThat(pollKeysUntil(consumer, "second"))
-          .as("records at reused offsets")
-          .containsExactly("first", "second");
+      assertThat(pollKeysUntil(consumer, "second")).containsExactly("first", "second");
     }
   }
 

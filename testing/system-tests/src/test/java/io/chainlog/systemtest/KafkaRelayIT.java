@@ -61,7 +61,7 @@ final class KafkaRelayIT {
   }
 
   @Test
-  void movesBackAConsumerAfterOffsetsAreUsedAgain() throws IOException {
+  void deliversEveryNewRecordAfterALostEnd() throws IOException {
     appendValues("lost");
     try (var consumer = createConsumer("latest")) {
       assertThat(pollValuesUntil(consumer, "lost")).containsExactly("kept", "lost");

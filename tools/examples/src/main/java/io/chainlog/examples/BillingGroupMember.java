@@ -6,9 +6,11 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -25,6 +27,9 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 public final class BillingGroupMember implements ConsumerRebalanceListener {
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final BillingLedger ledger;
+
+  /** The ledger's offsets as this instance last loaded or stored them. */
+  private final Map<TopicPartition, Long> billedOffsets = new HashMap<>();
 
   private BillingGroupMember(KafkaConsumer<byte[], byte[]> consumer, BillingLedger ledger) {
     this.consumer = consumer;
@@ -78,12 +83,14 @@ public final class BillingGroupMember implements ConsumerRebalanceListener {
   private void billRecords(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records)
       throws SQLException {
     var log = new LogName(partition.topic(), partition.partition());
-    ReadPosition next = ReadPosition.ofOffset(records.get(0).offset() + records.size());
-    List<byte[]> payloads =
-        records.stream()
-            .map(record -> Objects.requireNonNullElse(record.value(), new byte[0]))
-            .toList();
-    if (ledger.chargeEvents(log, payloads, next)) {
+    var payloads = new TreeMap<Long, byte[]>();
+    records.forEach(
+        record ->
+            payloads.put(record.offset(), Objects.requireNonNullElse(record.value(), new byte[0])));
+    ReadPosition next = ReadPosition.ofOffset(payloads.lastKey() + 1);
+    if (ledger.chargeEvents(
+        log, Objects.requireNonNull(billedOffsets.get(partition)), payloads, next)) {
+      billedOffsets.put(partition, next.offset());
       System.out.println("log=" + log + " next_offset=" + next.offset());
     } else {
       seekToLedgerOffset(partition);
@@ -92,9 +99,10 @@ public final class BillingGroupMember implements ConsumerRebalanceListener {
 
   private void seekToLedgerOffset(TopicPartition partition) {
     try {
-      consumer.seek(
-          partition,
-          ledger.loadPosition(new LogName(partition.topic(), partition.partition())).offset());
+      long offset =
+          ledger.loadPosition(new LogName(partition.topic(), partition.partition())).offset();
+      billedOffsets.put(partition, offset);
+      consumer.seek(partition, offset);
     } catch (SQLException e) {
       throw new KafkaException(e.getMessage(), e);
     }

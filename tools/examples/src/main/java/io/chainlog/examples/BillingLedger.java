@@ -10,7 +10,8 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -40,9 +41,7 @@ final class BillingLedger implements AutoCloseable {
     database.setAutoCommit(false);
   }
 
-  /**
-   * The fingerprint stops the reader if the log has lost billed entries and reused their offsets.
-   */
+  /** The fingerprint stops the reader if a restore from a backup has replaced billed entries. */
   ReadPosition loadPosition(LogName log) throws SQLException {
     executeUpdate("INSERT OR IGNORE INTO positions VALUES (?, 0)", log.toString());
     ReadPosition position;
@@ -60,11 +59,15 @@ final class BillingLedger implements AutoCloseable {
   }
 
   /**
-   * Charges the events before {@code next}, whose payloads are {@code PARCEL_ID,CENTS}. It charges
-   * none, and returns false, if another process has already billed the first one.
+   * Charges the events from {@code offset} to {@code next}. It charges none, and returns false, if
+   * another process has moved the position from {@code offset}.
+   *
+   * @param payloads {@code PARCEL_ID,CENTS} by offset. Offsets jump after an accepted data loss and
+   *     in a re-created topic.
    */
-  boolean chargeEvents(LogName log, List<byte[]> payloads, ReadPosition next) throws SQLException {
-    long offset = next.offset() - payloads.size();
+  boolean chargeEvents(
+      LogName log, long offset, SortedMap<Long, byte[]> payloads, ReadPosition next)
+      throws SQLException {
     int updatedRowCount =
         executeUpdate(
             "UPDATE positions SET next_offset = ? WHERE log = ? AND next_offset = ?",
@@ -76,16 +79,16 @@ final class BillingLedger implements AutoCloseable {
       return false;
     }
     executeUpdate("REPLACE INTO fingerprints VALUES (?, ?)", log.toString(), next.fingerprint());
-    for (byte[] payload : payloads) {
+    for (Map.Entry<Long, byte[]> entry : payloads.entrySet()) {
+      byte[] payload = entry.getValue();
       Matcher event = EVENT.matcher(new String(payload, StandardCharsets.UTF_8));
       if (event.matches()) {
         executeUpdate(
             "INSERT INTO charges VALUES (?, ?)", event.group(1), Long.parseLong(event.group(2)));
       } else {
         executeUpdate(
-            "INSERT INTO invalid_events VALUES (?, ?, ?)", log.toString(), offset, payload);
+            "INSERT INTO invalid_events VALUES (?, ?, ?)", log.toString(), entry.getKey(), payload);
       }
-      offset++;
     }
     database.commit();
     return true;

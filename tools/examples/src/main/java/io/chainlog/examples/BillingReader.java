@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
@@ -80,12 +81,16 @@ public final class BillingReader {
     @SuppressWarnings("NullAway.Init") // Set under the lock that handleEntry needs.
     private Subscription subscription;
 
+    private long billedOffset;
+
     LogFollower(LogName log) {
       this.log = log;
     }
 
     void startSubscription() throws SQLException {
-      StartPosition start = StartPosition.atPosition(ledger.loadPosition(log));
+      ReadPosition position = ledger.loadPosition(log);
+      billedOffset = position.offset();
+      StartPosition start = StartPosition.atPosition(position);
       synchronized (this) {
         subscription = client.subscribe(log, start, this);
       }
@@ -100,6 +105,12 @@ public final class BillingReader {
       if (unbilledEntries.size() >= MAX_TRANSACTION_ENTRIES) {
         subscription.pauseDelivery();
       }
+    }
+
+    @Override
+    public boolean handleLostEnd(long offset, long nextOffset) {
+      System.err.println("log=" + log + " has lost its events from offset=" + offset + " on");
+      return true;
     }
 
     @Override
@@ -118,9 +129,12 @@ public final class BillingReader {
         subscription.resumeDelivery();
       }
       ReadPosition next = entries.get(entries.size() - 1).getNextPosition();
-      if (!ledger.chargeEvents(log, entries.stream().map(LogEntry::getPayload).toList(), next)) {
+      var payloads = new TreeMap<Long, byte[]>();
+      entries.forEach(entry -> payloads.put(entry.getOffset(), entry.getPayload()));
+      if (!ledger.chargeEvents(log, billedOffset, payloads, next)) {
         throw new SQLException("another process bills log=" + log);
       }
+      billedOffset = next.offset();
       System.out.println("log=" + log + " next_offset=" + next.offset());
     }
   }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.Destination;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.launcher.AdminClient;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalClusterOptions;
 import java.io.BufferedReader;
@@ -87,6 +90,48 @@ class BillingReaderTest {
       }
     }
     assertEachParcelBilledOnce();
+  }
+
+  @Test
+  @Timeout(120)
+  void billsEveryEventOfARecreatedTopic() throws Exception {
+    LocalClusterOptions options =
+        LocalClusterOptions.createBuilder(directory.resolve("cluster"))
+            .setNodeCount(1)
+            .setControllerCount(1)
+            .setLogCount(1)
+            .setServesKafka(true)
+            .build();
+    try (LocalCluster cluster = LocalCluster.startCluster(options)) {
+      appendParcels(cluster, 10, 20);
+      runGroupMemberUntil(cluster, "parcel-19");
+      AdminClient admin = cluster.getAdminClient();
+      admin.sendRequest(new AdminRequest.DeleteTopic("default", false), AdminResponse.Result.class);
+      admin.sendRequest(
+          new AdminRequest.CreateTopic("default", 1, 1, 1, 0, 0), AdminResponse.Result.class);
+      appendParcels(cluster, 20, 50);
+      runGroupMemberUntil(cluster, "parcel-49");
+    }
+
+    assertThat(queryNumber("SELECT count(DISTINCT parcel_id) FROM charges")).isEqualTo(40);
+    assertThat(queryNumber("SELECT count(*) FROM charges")).isEqualTo(40);
+  }
+
+  private void runGroupMemberUntil(LocalCluster cluster, String parcelId) throws Exception {
+    new BillingLedger(directory.resolve("billing.db")).close();
+    Process member =
+        createReader(BillingGroupMember.class, cluster.getKafkaBootstrap())
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      while (queryNumber("SELECT count(*) FROM charges WHERE parcel_id = '" + parcelId + "'")
+          == 0) {
+        assertThat(member.isAlive()).isTrue();
+        Thread.sleep(10);
+      }
+    } finally {
+      member.destroyForcibly().waitFor();
+    }
   }
 
   private void assertEachParcelBilledOnce() throws SQLException {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
 import io.chainlog.protocol.ErrorCode;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,7 +24,7 @@ public final class CheckpointLagScanner {
   /** The checkpoints of one name in one topic. */
   public record Reader(String name, String topic) {}
 
-  private record LogEnd(int logId, long latestOffset) {}
+  private record LogEnd(int logId, LogRange range) {}
 
   private final ChainlogClient client;
   private final long maxCheckpointCount;
@@ -71,7 +72,9 @@ public final class CheckpointLagScanner {
                     } else {
                       lags.merge(
                           new Reader(id.name(), id.log().topic()),
-                          Math.max(0, end.latestOffset() - offset.get()),
+                          Math.max(
+                              0,
+                              end.range().countEntries(offset.get(), end.range().latestOffset())),
                           Long::sum);
                     }
                   });
@@ -106,7 +109,7 @@ public final class CheckpointLagScanner {
   private Optional<LogEnd> findLogEnd(LogName log) {
     try {
       return Optional.of(
-          client.getLogId(log).thenCombine(client.getLatestOffset(log), LogEnd::new).join());
+          client.getLogId(log).thenCombine(client.getOffsetRange(log), LogEnd::new).join());
     } catch (CompletionException exception) {
       ErrorCode code = ChainlogException.findErrorCode(exception);
       isComplete &= code == ErrorCode.UNKNOWN_TOPIC || code == ErrorCode.UNKNOWN_LOG;

@@ -32,7 +32,7 @@ public record CheckpointStatus(
 
   /** Returns the number of unconfirmed entries, trimmed ones included. */
   public long getLag() {
-    return range.latestOffset() - nextOffset.orElse(range.startOffset());
+    return range.countEntries(nextOffset.orElse(range.startOffset()), range.latestOffset());
   }
 
   /** Returns the number of unconfirmed entries that were trimmed, which the reader cannot get. */

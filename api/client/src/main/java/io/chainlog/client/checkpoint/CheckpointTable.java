@@ -28,6 +28,7 @@ final class CheckpointTable<V> {
 
   private long nextOffset;
   private boolean hasLostRange;
+  private boolean hasLostIds;
 
   private CheckpointTable(RegisterScan<V> scan, LogName log, long startOffset) {
     this.scan = scan;
@@ -44,6 +45,7 @@ final class CheckpointTable<V> {
         .thenCompose(
             range -> {
               var table = new CheckpointTable<>(scan, log, range.startOffset());
+              table.hasLostIds = range.findEndOfLostIds() > 0;
               return table
                   .addEntries(client, range.latestOffset())
                   .exceptionallyCompose(
@@ -89,6 +91,11 @@ final class CheckpointTable<V> {
   /** Returns whether a register may have a newer value than its row. */
   boolean hasLostRange() {
     return hasLostRange;
+  }
+
+  /** Returns whether the highest request id of a register may also be outdated. */
+  boolean hasLostIds() {
+    return hasLostIds;
   }
 
   /** Returns the rows by client id. */

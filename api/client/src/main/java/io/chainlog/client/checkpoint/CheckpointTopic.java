@@ -7,6 +7,7 @@ import io.chainlog.client.AutomaticRequestIds;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
 import io.chainlog.client.NewEntry;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Header;
@@ -73,6 +74,12 @@ public final class CheckpointTopic {
     return code != null && code.isRequestIdRetired();
   }
 
+  /** Names what ends the state in which every register without a later write counts as lost. */
+  public static String formatGapAdvice(LogName log, long gapEndOffset) {
+    return "log %s may have lost any write before offset=%d; set the checkpoints of all readers, then run: chainlog log trim --topic %s --log %d --before %d"
+        .formatted(log, gapEndOffset, log.topic(), log.index(), gapEndOffset);
+  }
+
   /** Returns the register's value, or empty if it has none. See also {@link #isValueLost}. */
   public CompletableFuture<Optional<NewEntry>> readRegister(String clientId) {
     return readForWrite(clientId).thenApply(Register::value);
@@ -80,7 +87,11 @@ public final class CheckpointTopic {
 
   /** Like {@link #readRegister}, with the request id for {@link #writeRegister}. */
   public CompletableFuture<Register> readForWrite(String clientId) {
-    return findLog(clientId).thenCompose(log -> readRegister(log, clientId, Request.NO_REQUEST_ID));
+    return findLog(clientId)
+        .thenCompose(
+            log ->
+                readRegister(log, clientId, Request.NO_REQUEST_ID)
+                    .thenCompose(register -> checkGaps(log, clientId, register)));
   }
 
   /**
@@ -290,6 +301,38 @@ public final class CheckpointTopic {
                                   .formatted(clientId, requestId, log),
                               failure);
                         }));
+  }
+
+  /**
+   * A gap without request ids may have held a write to any register, also to one without a value.
+   * It is queried after the value, because the read may have waited until the loss was accepted.
+   */
+  private CompletableFuture<Register> checkGaps(LogName log, String clientId, Register register) {
+    return client
+        .getOffsetRange(log)
+        .thenApply(LogRange::findEndOfLostIds)
+        .thenCompose(
+            gapEndOffset ->
+                gapEndOffset == 0
+                    ? CompletableFuture.completedFuture(register)
+                    : findLastWrite(log, clientId, register)
+                        .thenApply(
+                            offset -> {
+                              if (offset < gapEndOffset) {
+                                throw new ChainlogException(
+                                    ErrorCode.REQUEST_UNDECIDABLE,
+                                    "checkpoint %s needs a reset: %s"
+                                        .formatted(clientId, formatGapAdvice(log, gapEndOffset)));
+                              }
+                              return register;
+                            }));
+  }
+
+  /** Returns the offset of the entry from which {@code register} was read, or -1. */
+  private CompletableFuture<Long> findLastWrite(LogName log, String clientId, Register register) {
+    return register.nextRequestId() == 0
+        ? CompletableFuture.completedFuture(-1L)
+        : client.findRequest(log, clientId, register.nextRequestId() - 1);
   }
 
   private CompletableFuture<Register> readValue(LogName log, String clientId, long requestId) {

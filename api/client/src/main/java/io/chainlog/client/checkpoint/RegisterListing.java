@@ -54,7 +54,10 @@ final class RegisterListing<V> {
     }
     return Futures.mapConcurrently(
             List.copyOf(table.getRows().entrySet()),
-            row -> verifyValue(row.getKey(), row.getValue().requestId()))
+            row ->
+                table.hasLostIds()
+                    ? reloadValue(row.getKey())
+                    : verifyValue(row.getKey(), row.getValue().requestId()))
         .thenAccept(unused -> {});
   }
 

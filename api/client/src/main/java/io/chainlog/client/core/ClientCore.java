@@ -309,7 +309,7 @@ public final class ClientCore {
   private CompletableFuture<LogRange> queryOffsetRange(
       LogName log, Function<CachedRoute, Query.Target> selectTarget) {
     return queryLog(log, selectTarget, Request.GetOffsetRange::new, Response.OffsetRange.class)
-        .thenApply(range -> new LogRange(range.startOffset(), range.latestOffset()));
+        .thenApply(range -> new LogRange(range.startOffset(), range.latestOffset(), range.gaps()));
   }
 
   private CompletableFuture<Long> queryValue(

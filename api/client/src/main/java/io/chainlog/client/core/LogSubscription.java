@@ -9,6 +9,8 @@ import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
 import io.chainlog.protocol.DeletedOffsetMessage;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LostEndMessage;
+import io.chainlog.protocol.LostRangeMessage;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import java.util.List;
@@ -249,13 +251,36 @@ public final class LogSubscription extends PendingOperation implements Subscript
     }
     updateBufferedBytes();
     if (pendingRefusal != null && cursor.getNextOffset() >= cursor.getReceivedOffset()) {
-      failSubscription(pendingRefusal);
+      handleRefusedOffset(pendingRefusal);
     } else if (isPaused && bufferedBytes > 0 && context.subscriptionBudget.isExceeded()) {
       isSuspended = true;
       endAttempt();
     } else if (attempt != null) {
       attempt.grantCredit();
     }
+  }
+
+  private void handleRefusedOffset(ChainlogException refusal) {
+    if (isClosed || !LostEndMessage.isLostEnd(refusal.getMessage())) {
+      failSubscription(refusal);
+      return;
+    }
+    long nextOffset = LostRangeMessage.parseNextOffset(refusal.getMessage());
+    try {
+      if (listener.handleLostEnd(position.offset(), nextOffset)) {
+        continueAt(nextOffset);
+      } else {
+        failSubscription(refusal);
+      }
+    } catch (Throwable e) {
+      failSubscription(e);
+    }
+  }
+
+  private void continueAt(long offset) {
+    position = ReadPosition.ofOffset(offset);
+    endAttempt();
+    context.operations.runOperationLater(this);
   }
 
   private void updateBufferedBytes() {
@@ -481,9 +506,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
       long firstOffset = DeletedOffsetMessage.findFirstOffset(refusal.getMessage());
       if (position.offset() == 0 && firstOffset > 0) {
         // A reader at offset 0 has read nothing of the deleted topic, so it starts the present one.
-        position = ReadPosition.ofOffset(firstOffset);
-        endAttempt();
-        context.operations.runOperationLater(LogSubscription.this);
+        continueAt(firstOffset);
         return;
       }
       StartPosition start = relativeStart;

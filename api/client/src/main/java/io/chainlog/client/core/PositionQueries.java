@@ -99,9 +99,7 @@ public final class PositionQueries {
     if (start instanceof StartPosition.BeforeEnd beforeEnd) {
       return client
           .getOffsetRange(log)
-          .thenApply(
-              range ->
-                  Math.max(range.startOffset(), range.latestOffset() - beforeEnd.entryCount()));
+          .thenApply(range -> range.findOffsetBeforeEnd(beforeEnd.entryCount()));
     }
     return CompletableFuture.completedFuture(((StartPosition.Offset) start).offset());
   }

@@ -29,6 +29,7 @@ public final class AdminPlanner {
   private final ClusterObserver observer;
   private final Supplier<List<ControllerStatus>> controllers;
   private final LongSupplier random;
+  private final long reservationStep;
   private final long nowMs;
 
   public AdminPlanner(
@@ -36,7 +37,9 @@ public final class AdminPlanner {
       ClusterObserver observer,
       Supplier<List<ControllerStatus>> controllers,
       LongSupplier random,
+      long reservationStep,
       long nowMs) {
+    this.reservationStep = reservationStep;
     this.state = state;
     this.observer = observer;
     this.controllers = controllers;
@@ -63,7 +66,8 @@ public final class AdminPlanner {
           new TablePropagation(state, observer, nowMs).checkNameReleased(create.topic());
         }
         yield new ArchiveOperations(state, random, clusterTimeMs)
-            .addCheckpointArchive(TopicOperations.createTopic(create, state, placement, random));
+            .addCheckpointArchive(
+                TopicOperations.createTopic(create, state, placement, random, reservationStep));
       }
       case AdminRequest.SetRetention set ->
           TopicOperations.setRetention(set, getTopic(set.topic()));
@@ -72,7 +76,11 @@ public final class AdminPlanner {
               getTopic(delete.topic()), viewLogs(delete.topic()), delete.preview());
       case AdminRequest.ReplaceController replace -> recordReplacement(replace);
       case AdminRequest.SetCopyLimit set -> setCopyLimit(set.bytesPerSecond());
-      case AdminRequest.TrimLog trim when trim.topic().equals(TopicNames.CHECKPOINTS) ->
+      // Every checkpoint before a gap without request ids is already lost.
+      case AdminRequest.TrimLog trim
+          when trim.topic().equals(TopicNames.CHECKPOINTS)
+              && (trim.offset() == 0
+                  || trim.offset() != viewLog(trim.topic(), trim.log()).log().findGapEndOffset()) ->
           throw AdminException.rejectArgument(
               "a trim of topic '%s' would delete current checkpoints; the nodes compact it"
                   .formatted(trim.topic()));

@@ -2,9 +2,11 @@ package io.chainlog.controller.admin;
 
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.CatalogRecord;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.Lineage;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TableStamp;
@@ -71,6 +73,9 @@ public final class Adoption {
   private long knownEpoch;
   private long knownVersion;
 
+  /** The data directories that the adoption gives up. */
+  private int lostDiskCount;
+
   Adoption(ClusterState state, StaleStateGuard guard, long nowMs) {
     this.state = state;
     this.guard = guard;
@@ -130,7 +135,11 @@ public final class Adoption {
         .forEach(topic -> changes.add(new Change.UnlistTopic(topic.name())));
     Map<Integer, List<Catalog.AcceptedLoss>> losses =
         catalog.losses().stream().collect(Collectors.groupingBy(Catalog.AcceptedLoss::logId));
-    for (TopicDescriptor topic : merge.getTopics().values()) {
+    for (TopicDescriptor merged : merge.getTopics().values()) {
+      TopicDescriptor topic =
+          merged.reservation() != null || state.getClusterVersion() >= ClusterVersion.RELEASE_1_2
+              ? AdoptionGaps.skipReservation(merged, findEndOffset(merged))
+              : merged;
       disableRetention(topic);
       for (int logId : topic.logIds()) {
         fenceLog(topic, logId, losses.getOrDefault(logId, List.of()));
@@ -143,6 +152,13 @@ public final class Adoption {
               .formatted(catalog.getClusterVersion(), state.getClusterVersion()));
     }
     return AdminOutcome.createResult(preview, changes, effects);
+  }
+
+  private long findEndOffset(TopicDescriptor topic) {
+    return topic.logIds().stream()
+        .flatMap(logId -> reports.getOrDefault(logId, Map.of()).values().stream())
+        .mapToLong(report -> report.endPosition().offset())
+        .reduce(0, Math::max);
   }
 
   /** A node that returns from any other leader may be one of a restored copy, and is rejected. */
@@ -205,11 +221,13 @@ public final class Adoption {
       NodeRecord known =
           records.put(node.getId(), node.isLive() ? node.node() : abandonNode(node.node()));
       if (!node.isLive()) {
+        lostDiskCount++;
         effects.add(
             "Node %s was declared lost. Entries that only lost nodes hold are given up."
                 .formatted(node.getId()));
       } else if (known != null
           && known.getIdentity().storageId() != node.getIdentity().storageId()) {
+        lostDiskCount++;
         effects.add(
             "Node %s has a new data directory. Entries that only its former one held are given up."
                 .formatted(node.getId()));
@@ -280,13 +298,20 @@ public final class Adoption {
       editor.copyLossPreview(state.getLog(logId));
     }
 
+    OffsetReservation reservation = topic.reservation();
+    long gapEndOffset =
+        reservation != null
+                && !witnesses.isEmpty()
+                && AdoptionGaps.mayHaveLostEnd(topic, witnesses.values(), lostDiskCount)
+            ? reservation.endOffset()
+            : 0;
     losses.add(
         new DataLoss(
             lastEpoch + 1,
             UNDECIDED_POSITION,
             List.of(),
             witnesses.keySet().stream().map(NodeIdentity::incarnation).toList(),
-            0));
+            gapEndOffset));
     witnesses.values().stream()
         .max(Comparator.comparing(ReplicaReport::durablePosition))
         .ifPresent(longest -> editor.raiseTrimOffset(longest.startOffset()));
@@ -295,6 +320,10 @@ public final class Adoption {
       effects.add(
           "Log %s has no replica on these nodes, or its longest one is rebuilt. It waits until its loss is accepted."
               .formatted(log.formatName()));
+    } else if (gapEndOffset > 0) {
+      effects.add(
+          "Log %s may have had later entries on the disks that are given up. %s"
+              .formatted(log.formatName(), DataLossEffects.describeGap(gapEndOffset)));
     }
     changes.add(new Change.PutLog(log, state.hasLog(logId) ? CAUSE : null));
     changes.add(new Change.ResetCommitOffset(logId, commitOffset));

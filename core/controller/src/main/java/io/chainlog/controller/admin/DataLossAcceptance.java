@@ -4,6 +4,7 @@ import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.Reconfiguration;
@@ -21,7 +22,8 @@ import java.util.List;
 
 /**
  * Plans {@link AdminRequest.AcceptDataLoss}. A log whose end is known gives up only ranges. Any
- * other first resumes from its longest replica, whatever ranges that lacks.
+ * other first resumes from its longest replica, whatever ranges that lacks, and continues after a
+ * gap up to the end of its {@link OffsetReservation}.
  */
 final class DataLossAcceptance {
   private DataLossAcceptance() {}
@@ -69,12 +71,21 @@ final class DataLossAcceptance {
               List.of(),
               "an operator accepted data loss: " + effects.getFirst());
     }
-    LogRecord log = editor.acceptLostRanges(lost.ranges(), lost.idRanges()).buildLog();
+    LogRecord log =
+        acceptRanges(editor, view, view.getRegisteredMembers().getFirst(), lost).buildLog();
     if (request.preview()) {
       effects.add("--yes requires" + formatLostEntriesFlag(lost) + ".");
     }
     return AdminOutcome.createResult(
         request.preview(), List.of(new Change.PutLog(log, cause)), effects);
+  }
+
+  private static LogEditor acceptRanges(
+      LogEditor editor, ChainView view, ReplicaView reference, LostRanges lost) {
+    boolean losesIds =
+        view.topic().reservation() != null && !lost.ranges().isEmpty() && !reference.canBeHead();
+    return editor.acceptLostRanges(
+        lost.ranges(), lost.idRanges(), losesIds ? lost.ranges().getLast().toOffset() : 0);
   }
 
   private static String formatLostEntriesFlag(LostRanges lost) {
@@ -128,21 +139,26 @@ final class DataLossAcceptance {
         survivor == null ? LostRanges.NONE : LostRanges.findLostRanges(view, survivor);
 
     checkLostEntryCount(request, view, lost);
-    var effects = new ArrayList<>(DataLossEffects.listEffects(view, identity.nodeId(), position));
-    if (survivor != null) {
-      effects.addAll(DataLossEffects.listSuffixEffects(view, survivor));
-      effects.addAll(DataLossEffects.listRangeEffects(view, survivor, lost));
-    }
-    LogRecord log =
+    OffsetReservation reservation = view.topic().reservation();
+    long gapEndOffset = reservation == null ? 0 : reservation.endOffset();
+    var effects =
+        new ArrayList<>(
+            DataLossEffects.listEffects(view, identity.nodeId(), position, gapEndOffset));
+    LogEditor editor =
         view.log()
             .editLog()
             .resetToReplica(
                 view.baseEpoch(),
                 new ChainMember(identity, ChainMember.State.SYNCING),
                 position,
-                survivor == null ? LogPosition.ZERO : survivor.getEndPosition())
-            .acceptLostRanges(lost.ranges(), lost.idRanges())
-            .buildLog();
+                survivor == null ? LogPosition.ZERO : survivor.getEndPosition(),
+                gapEndOffset);
+    if (survivor != null) {
+      effects.addAll(DataLossEffects.listSuffixEffects(view, survivor));
+      effects.addAll(DataLossEffects.listRangeEffects(view, survivor, lost));
+      acceptRanges(editor, view, survivor, lost);
+    }
+    LogRecord log = editor.buildLog();
     var cause =
         new Change.Cause(
             Reconfiguration.Kind.FENCE,

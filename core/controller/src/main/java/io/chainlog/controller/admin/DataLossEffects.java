@@ -6,6 +6,7 @@ import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.ReplicaView;
+import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -15,7 +16,8 @@ final class DataLossEffects {
   private DataLossEffects() {}
 
   /** Returns the summary, and then one sentence for each node that has or may have more. */
-  static List<String> listEffects(ChainView view, String survivorId, LogPosition position) {
+  static List<String> listEffects(
+      ChainView view, String survivorId, LogPosition position, long gapEndOffset) {
     long resumeOffset = position.offset();
     // The recorded offset is up to a second old, so a replica may know a higher one.
     long commitOffset = view.recordedCommitOffset();
@@ -35,13 +37,19 @@ final class DataLossEffects {
     }
     var effects = new ArrayList<String>();
     effects.add(
-        "Log %s resumes from %s at offset %d. %s Offsets from %d on are assigned again."
+        "Log %s resumes from %s at offset %d. %s %s"
             .formatted(
                 view.log().formatName(),
                 survivorId,
                 resumeOffset,
-                describeLoss(resumeOffset, commitOffset),
-                resumeOffset));
+                describeLoss(view, resumeOffset, commitOffset),
+                gapEndOffset > 0
+                    ? describeGap(gapEndOffset)
+                    : "Offsets from %d on are assigned again, unless you first run chainlog cluster finalize-upgrade."
+                        .formatted(resumeOffset)));
+    if (view.topic().name().equals(TopicNames.CHECKPOINTS) && gapEndOffset > 0) {
+      effects.add("Every checkpoint in this log becomes LOST until it is set again.");
+    }
     if (resumeOffset == 0) {
       effects.add("The log becomes empty.");
     }
@@ -105,12 +113,18 @@ final class DataLossEffects {
     return effects;
   }
 
-  private static String describeLoss(long resumeOffset, long commitOffset) {
-    if (commitOffset <= resumeOffset) {
+  static String describeGap(long gapEndOffset) {
+    return "New entries follow a gap, from offset %d on. Kafka consumers pass it; other readers get OFFSET_LOST and continue there."
+        .formatted(gapEndOffset);
+  }
+
+  private static String describeLoss(ChainView view, long resumeOffset, long commitOffset) {
+    long entryCount = view.countEntries(resumeOffset, commitOffset);
+    if (entryCount == 0) {
       return "Entries that were acknowledged after the last recorded commit offset may be lost.";
     }
     return "At least %d committed entries are lost: offsets %d to %d, and any later ones."
-        .formatted(commitOffset - resumeOffset, resumeOffset, commitOffset - 1);
+        .formatted(entryCount, resumeOffset, commitOffset - 1);
   }
 
   private static String describeDiscardedReplica(String nodeId, ReplicaReport report) {

@@ -274,6 +274,12 @@ record Diagnosis(State state, String reason, String resolution) {
                       .formatted(epoch, String.join(", ", missingNodes)),
                   formatReportAdvice(view, missingNodes)
                       + (LogResumption.canCompleteCoverage(view) ? formatResumeAdvice(view) : ""));
+      case CoverageRule.OneRestartedDisk(long epoch, String nodeId) ->
+          new Diagnosis(
+              State.WAITING,
+              "only the restarted disk of %s is left of epoch %d, and it may be old"
+                  .formatted(nodeId, epoch),
+              "to continue after a gap, run: " + acceptLoss + formatResumeAdvice(view));
       case CoverageRule.BelowCommitOffset(
               long endOffset,
               long commitOffset,

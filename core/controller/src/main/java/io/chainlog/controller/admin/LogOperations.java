@@ -37,7 +37,7 @@ final class LogOperations {
         request.preview(),
         new Change.PutLog(view.log().editLog().raiseTrimOffset(request.offset()).buildLog(), null),
         "Log %s loses up to %d entries below offset %d."
-            .formatted(name, Math.max(0, request.offset() - trimOffset), request.offset()));
+            .formatted(name, view.countEntries(trimOffset, request.offset()), request.offset()));
   }
 
   static AdminOutcome deleteReplica(AdminRequest.DeleteReplica request, ChainView view) {

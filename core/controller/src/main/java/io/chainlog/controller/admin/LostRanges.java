@@ -68,10 +68,12 @@ record LostRanges(List<OffsetRange> ranges, List<OffsetRange> idRanges) {
     if (ranges.isEmpty() && !own.missingRanges().isEmpty() && !hasAskedHolders) {
       return NONE;
     }
-    // A replica that has not executed a trim also misses offsets whose entries nobody needs.
+    // A replica can also miss offsets without entries: those of a pending trim, and damaged gaps.
     List<OffsetRange> trimmedRanges =
         OffsetRanges.intersectRanges(
-            ranges, OffsetRanges.createRanges(0, view.getChain().trimOffset()));
+            ranges,
+            OffsetRanges.mergeRanges(
+                view.listGapRanges(), OffsetRanges.createRanges(0, view.getChain().trimOffset())));
     return new LostRanges(
         OffsetRanges.subtractRanges(ranges, trimmedRanges),
         OffsetRanges.subtractRanges(

@@ -256,8 +256,10 @@ public final class StatusBuilder {
         diagnosis.state(),
         isActive,
         view.topic().chainLength(),
-        head == null ? view.getChain().trimOffset() : head.startOffset(),
-        view.getCommitOffset(),
+        Math.max(
+            view.topic().getFirstOffset(),
+            head == null ? view.getChain().trimOffset() : head.startOffset()),
+        Math.max(view.topic().getFirstOffset(), view.getCommitOffset()),
         view.getLogBytes(),
         head == null ? 0 : head.appendsPerSecond(),
         head == null ? 0 : head.appendBytesPerSecond(),

@@ -1,5 +1,6 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -7,6 +8,7 @@ import io.chainlog.cluster.admin.DurationFormat;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Placement;
+import io.chainlog.controller.planning.ReservationPlanner;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.LogRecord;
@@ -28,7 +30,8 @@ public final class TopicOperations {
       AdminRequest.CreateTopic request,
       ClusterState state,
       Placement placement,
-      LongSupplier random) {
+      LongSupplier random,
+      long reservationStep) {
     validateRequest(request);
     TopicDescriptor existing = state.findTopic(request.topic());
     int firstLogId = existing == null ? state.getNextLogId() : existing.logIds().getFirst();
@@ -49,6 +52,14 @@ public final class TopicOperations {
                     ? existing.minSites()
                     : MinSitesRules.chooseForNewTopic(
                         request.minSites(), request.minChainLength(), state));
+    if (existing != null) {
+      topic = topic.withReservation(existing.reservation());
+    } else if (state.getClusterVersion() >= ClusterVersion.RELEASE_1_2) {
+      topic =
+          topic.withReservation(
+              ReservationPlanner.startReservation(
+                  request.topic(), state.createCatalog().deletedTopics(), reservationStep));
+    }
     if (existing != null && existing.ageLimitSuspended()) {
       topic = topic.suspendAgeLimit();
     }
@@ -77,7 +88,13 @@ public final class TopicOperations {
               LogRecord.createLog(topic.name(), logId - firstLogId, logId, firstEpoch, members),
               null));
     }
-    return AdminOutcome.createResult(request.preview(), changes, List.of(formatTopic(topic)));
+    var effects = new ArrayList<>(List.of(formatTopic(topic)));
+    if (topic.getFirstOffset() > 0) {
+      effects.add(
+          "Its logs start at offset %d, above all offsets of the deleted topic of that name."
+              .formatted(topic.getFirstOffset()));
+    }
+    return AdminOutcome.createResult(request.preview(), changes, effects);
   }
 
   static AdminOutcome setRetention(AdminRequest.SetRetention request, TopicDescriptor topic) {
@@ -165,7 +182,8 @@ public final class TopicOperations {
     ArchiveOperations.checkDeletable(topic);
     long entryCount =
         views.stream()
-            .mapToLong(view -> Math.max(0, view.getCommitOffset() - view.getChain().trimOffset()))
+            .mapToLong(
+                view -> view.countEntries(view.getChain().trimOffset(), view.getCommitOffset()))
             .sum();
     return AdminOutcome.createResult(
         preview,

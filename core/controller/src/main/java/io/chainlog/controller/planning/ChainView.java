@@ -254,11 +254,14 @@ public record ChainView(
             .filter(Objects::nonNull)
             .toList();
     List<OffsetRange> retainedRanges =
-        OffsetRanges.createRanges(getChain().trimOffset(), getCommitOffset());
+        OffsetRanges.subtractRanges(
+            OffsetRanges.createRanges(getChain().trimOffset(), getCommitOffset()), listGapRanges());
     List<OffsetRange> uncountedRanges = retainedRanges;
     double byteCount = 0;
     for (ReplicaReport report : reports) {
-      List<OffsetRange> heldRanges = report.listHeldRanges(report.endPosition().offset());
+      List<OffsetRange> heldRanges =
+          OffsetRanges.subtractRanges(
+              report.listHeldRanges(report.endPosition().offset()), listGapRanges());
       if (OffsetRanges.subtractRanges(retainedRanges, heldRanges).isEmpty()) {
         return 0;
       }
@@ -317,6 +320,20 @@ public record ChainView(
       }
     }
     return offset;
+  }
+
+  /** Counts the offsets between the bounds that are in no gap. */
+  public long countEntries(long fromOffset, long toOffset) {
+    return OffsetRanges.countEntries(
+        OffsetRanges.subtractRanges(
+            OffsetRanges.createRanges(fromOffset, toOffset), listGapRanges()));
+  }
+
+  /** Returns the offsets without entries: those given up, and those of deleted topics. */
+  public List<OffsetRange> listGapRanges() {
+    return OffsetRanges.mergeRanges(
+        getChain().repairs().acceptedLosses(),
+        OffsetRanges.createRanges(0, topic.getFirstOffset()));
   }
 
   /** Returns whether clients are using the log, so that a short delay of a member harms them. */

@@ -31,6 +31,11 @@ public final class CoverageRule {
   /** The reports do not cover {@code epoch}. More may come from {@code missingNodes}. */
   public record Uncovered(long epoch, List<String> missingNodes) implements Result {}
 
+  /**
+   * One restarted disk is all that is left of {@code epoch}, and nothing shows whether it is old.
+   */
+  public record OneRestartedDisk(long epoch, String nodeId) implements Result {}
+
   /** The highest reported log ends below an offset that is known to have committed. */
   public record BelowCommitOffset(long endOffset, long commitOffset, List<String> missingNodes)
       implements Result {}

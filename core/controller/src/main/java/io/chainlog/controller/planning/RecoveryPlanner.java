@@ -180,12 +180,29 @@ public final class RecoveryPlanner {
             .toList();
     CoverageRule.Result result =
         CoverageRule.evaluateReports(epochs, reports, this::isDiskLost, commitOffset);
+    EpochRecord doubtfulEpoch =
+        epochs.stream()
+            .filter(epoch -> CoverageRule.reliesOnOneRestartedDisk(epoch, reports))
+            .findFirst()
+            .orElse(null);
+    if (doubtfulEpoch == null || !(result instanceof CoverageRule.Covered)) {
+      return result;
+    }
     // An empty directory may be an unmounted disk, which knows more than the one that is left.
-    return result instanceof CoverageRule.Covered
-            && epochs.stream()
-                .anyMatch(epoch -> CoverageRule.reliesOnOneRestartedDisk(epoch, reports))
-        ? CoverageRule.evaluateReports(epochs, reports, this::isDeclaredLost, commitOffset)
-        : result;
+    result = CoverageRule.evaluateReports(epochs, reports, this::isDeclaredLost, commitOffset);
+    // Both commands that end this wait need the cluster version that reserves offsets.
+    if (!(result instanceof CoverageRule.Covered) || view.topic().reservation() == null) {
+      return result;
+    }
+    return reports.stream()
+        .filter(
+            report -> doubtfulEpoch.containsStorage(report.identity()) && !report.damagedSuffix())
+        .map(
+            report ->
+                new CoverageRule.OneRestartedDisk(
+                    doubtfulEpoch.epoch(), report.identity().nodeId()))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** A process with the verified record of a member's shutdown counts as that member. */

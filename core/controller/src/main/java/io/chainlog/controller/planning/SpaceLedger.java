@@ -43,9 +43,9 @@ public final class SpaceLedger {
     }
     long logBytes = view.getLogBytes();
     double entriesPerByte =
-        (double) Math.max(0, view.getCommitOffset() - view.getChain().trimOffset())
+        (double) view.countEntries(view.getChain().trimOffset(), view.getCommitOffset())
             / (double) logBytes;
-    // Offsets that were given up occupy no bytes.
+    // The offsets of a range that the members lack occupy none of their bytes.
     double indexRatio = Math.min(1, INDEX_BYTES_PER_ENTRY * entriesPerByte);
     long growthBytes =
         (long)

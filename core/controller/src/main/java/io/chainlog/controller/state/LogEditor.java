@@ -109,10 +109,15 @@ public final class LogEditor {
 
   /**
    * Starts a fenced epoch in which {@code reference} defines the log, whatever was committed. It
-   * has synced up to {@code position}, and also keeps its records up to {@code endPosition}.
+   * has synced up to {@code position}, and also keeps its records up to {@code endPosition}. A gap
+   * up to {@code gapEndOffset} follows them, unless that is 0.
    */
   public LogEditor resetToReplica(
-      long baseEpoch, ChainMember reference, LogPosition position, LogPosition endPosition) {
+      long baseEpoch,
+      ChainMember reference,
+      LogPosition position,
+      LogPosition endPosition,
+      long gapEndOffset) {
     if (epoch > ChainConfiguration.LARGE_EPOCH) {
       epoch += ChainConfiguration.MIN_HISTORY_EPOCH_GAP;
     }
@@ -122,7 +127,7 @@ public final class LogEditor {
     copyTargets.clear();
     epochs.clear();
     epochs.add(new EpochRecord(epoch, List.of(reference.identity())));
-    dataLosses.add(new DataLoss(epoch, endPosition, List.of(), List.of(), 0));
+    dataLosses.add(new DataLoss(epoch, endPosition, List.of(), List.of(), gapEndOffset));
     List<OffsetRange> retainedOffsets = OffsetRanges.createRanges(0, position.offset());
     lostRanges = OffsetRanges.intersectRanges(lostRanges, retainedOffsets);
     acceptedLosses = OffsetRanges.intersectRanges(acceptedLosses, retainedOffsets);
@@ -198,10 +203,14 @@ public final class LogEditor {
   /**
    * Gives up the committed offsets {@code ranges}, and the request ids of those and of the trimmed
    * {@code idRanges}.
+   *
+   * @param gapEndOffset see {@link DataLoss}
    */
-  public LogEditor acceptLostRanges(List<OffsetRange> ranges, List<OffsetRange> idRanges) {
+  public LogEditor acceptLostRanges(
+      List<OffsetRange> ranges, List<OffsetRange> idRanges, long gapEndOffset) {
     if (!ranges.isEmpty()) {
-      dataLosses.add(new DataLoss(epoch, new LogPosition(epoch, 0), ranges, List.of(), 0));
+      dataLosses.add(
+          new DataLoss(epoch, new LogPosition(epoch, 0), ranges, List.of(), gapEndOffset));
     }
     lostRanges = OffsetRanges.mergeRanges(lostRanges, OffsetRanges.mergeRanges(ranges, idRanges));
     return addAcceptedLosses(ranges);

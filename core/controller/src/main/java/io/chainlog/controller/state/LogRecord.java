@@ -82,6 +82,11 @@ public record LogRecord(
         && position.isBefore(lossPreviewPosition);
   }
 
+  /** Returns the end of the last gap whose request ids are lost, or 0. */
+  public long findGapEndOffset() {
+    return dataLosses.stream().mapToLong(DataLoss::gapEndOffset).reduce(0, Math::max);
+  }
+
   public boolean isFenced() {
     return chain.mode() == ChainConfiguration.Mode.FENCED;
   }

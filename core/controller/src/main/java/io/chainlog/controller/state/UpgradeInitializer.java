@@ -1,5 +1,7 @@
 package io.chainlog.controller.state;
 
+import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.cluster.TopicDescriptor;
 import java.util.function.Consumer;
 
 /**
@@ -14,6 +16,21 @@ final class UpgradeInitializer {
   /** Passes each change to {@code applier}, which applies it to {@code state} at once. */
   static void initializeState(
       ClusterState state, Change.FinalizeUpgrade upgrade, Consumer<Change> applier) {
-    // No state of this version needs an initial value other than its default.
+    reserveOffsets(state, applier);
+  }
+
+  /** The recorded commit offsets are seconds behind, which is far less than half a step. */
+  private static void reserveOffsets(ClusterState state, Consumer<Change> applier) {
+    for (TopicDescriptor topic : state.getTopics()) {
+      if (topic.reservation() == null) {
+        long commitOffset =
+            topic.logIds().stream().mapToLong(state::getCommitOffset).reduce(0, Math::max);
+        applier.accept(
+            new Change.PutTopic(
+                topic.withReservation(
+                    new OffsetReservation(0, 0)
+                        .raiseEndOffset(commitOffset, OffsetReservation.DEFAULT_STEP))));
+      }
+    }
   }
 }

@@ -81,7 +81,10 @@ final class ReadQueries {
       case Request.GetOffsetRange _ ->
           connection.sendResponse(
               new Response.OffsetRange(
-                  correlationId, bounds.getStartOffset(), log.getCommitOffset()));
+                  correlationId,
+                  bounds.getStartOffset(),
+                  log.getCommitOffset(),
+                  bounds.listGaps()));
       case Request.GetHighestRequestId query -> findHighestRequestId(connection, query);
       case Request.FindRequest query -> findRequest(connection, query);
       case Request.FindSizeBoundary query -> findSizeBoundary(connection, query);

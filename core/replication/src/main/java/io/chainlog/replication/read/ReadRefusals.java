@@ -5,6 +5,7 @@ import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.DeletedOffsetMessage;
 import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LostEndMessage;
 import io.chainlog.protocol.LostRangeMessage;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.ClientConnection;
@@ -117,7 +118,7 @@ final class ReadRefusals {
           ErrorCode.OFFSET_LOST,
           skipped == null
               ? LostRangeMessage.formatMessage(lost.fromOffset(), lost.toOffset())
-              : LostRangeMessage.formatLostEnd(
+              : LostEndMessage.formatMessage(
                   Math.max(skipped.fromOffset(), bounds.getFirstOffset()), skipped.toOffset()));
     } else {
       refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);

@@ -15,6 +15,7 @@ import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LostEndMessage;
 import io.chainlog.transport.security.Permissions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,7 @@ final class PartitionFetch {
   private PartitionData response = new PartitionData();
   private long nextOffset;
   private int logId;
+  private long firstOffset;
 
   /** The end of the entries that {@link #watchLog} has seen. */
   private volatile long deliveredEndOffset;
@@ -62,6 +64,12 @@ final class PartitionFetch {
       }
     } catch (ApiException refusal) {
       response.setErrorCode(Errors.forException(refusal).code()).setRecords(MemoryRecords.EMPTY);
+    }
+    if (!hasFailed() && getRecordBytes() == 0 && nextOffset > request.fetchOffset()) {
+      // Otherwise an idle consumer would stay before the gap, and lag tools would count it.
+      response.setRecords(
+          RecordEncoder.encodeEmptyBatch(
+              nextOffset, LeaderEpochs.normalizeEpoch(request.currentLeaderEpoch())));
     }
     return response;
   }
@@ -91,6 +99,7 @@ final class PartitionFetch {
               exchange.getPrincipal().checkAction(Permissions.Action.READ, log.topic());
               TopicDescriptor topic = exchange.checkLeadership(log);
               logId = topic.logIds().get(log.index());
+              firstOffset = topic.getFirstOffset();
               localAddress = exchange.getView().findLocalSource(topic, log.index());
               exchange.getView().checkLeaderEpoch(log, request.currentLeaderEpoch());
               CompletableFuture<LogRange> range =
@@ -109,6 +118,10 @@ final class PartitionFetch {
                   .setLogStartOffset(range.startOffset())
                   .setHighWatermark(range.latestOffset())
                   .setLastStableOffset(range.latestOffset());
+              // The consumer may have a position in a deleted topic of this name, or in a lost end.
+              if (nextOffset >= 0) {
+                nextOffset = range.skipLostEnd(Math.max(nextOffset, firstOffset));
+              }
               if (nextOffset < range.startOffset() || nextOffset > range.latestOffset()) {
                 response.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
               }
@@ -173,6 +186,11 @@ final class PartitionFetch {
 
   private CompletableFuture<Void> recordFailure(Throwable failure) {
     if (ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_LOST) {
+      if (LostEndMessage.isLostEnd(String.valueOf(failure.getMessage()))) {
+        // The loss was accepted after the query of the range, so a retry passes its gap.
+        response.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        return CompletableFuture.allOf();
+      }
       LOGGER.warn(
           "A Kafka consumer of log {} must seek past lost offsets: {}", log, failure.getMessage());
     }

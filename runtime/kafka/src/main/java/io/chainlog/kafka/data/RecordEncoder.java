@@ -57,6 +57,28 @@ final class RecordEncoder {
         : TimestampType.LOG_APPEND_TIME;
   }
 
+  /**
+   * Returns a batch without records, as compaction leaves, which moves a consumer to {@code
+   * nextOffset}.
+   */
+  static MemoryRecords encodeEmptyBatch(long nextOffset, int leaderEpoch) {
+    ByteBuffer buffer = ByteBuffer.allocate(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    DefaultRecordBatch.writeEmptyHeader(
+        buffer,
+        DefaultRecordBatch.MAGIC_VALUE_V2,
+        DefaultRecordBatch.NO_PRODUCER_ID,
+        DefaultRecordBatch.NO_PRODUCER_EPOCH,
+        DefaultRecordBatch.NO_SEQUENCE,
+        nextOffset - 1,
+        nextOffset - 1,
+        leaderEpoch,
+        TimestampType.CREATE_TIME,
+        DefaultRecordBatch.NO_TIMESTAMP,
+        /* isTransactional= */ false,
+        /* isControlRecord= */ false);
+    return MemoryRecords.readableRecords(buffer.flip());
+  }
+
   private static boolean fitsLimit(ByteBufferOutputStream output, LogEntry entry, int maxBytes) {
     return output.position() + entry.getPayloadLength() + RECORD_OVERHEAD_BYTES <= maxBytes;
   }

@@ -8,6 +8,8 @@ import io.chainlog.client.checkpoint.CheckpointId;
 import io.chainlog.client.checkpoint.CheckpointRecord;
 import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.client.checkpoint.CheckpointTopic;
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
@@ -229,7 +231,10 @@ public final class OffsetApis {
     }
     exchange.checkFirstMention(log);
     // With auto.offset.reset=latest, a member would skip the first records of a re-created topic.
-    long defaultOffset = group.membership().isRecreated(log.topic()) ? 0 : -1;
+    long defaultOffset =
+        group.membership().isRecreated(log.topic())
+            ? Objects.requireNonNull(exchange.getView().findTopic(log.topic())).getFirstOffset()
+            : -1;
     CompletableFuture<OffsetFetchResponsePartition> verified =
         group
             .store()
@@ -353,10 +358,33 @@ public final class OffsetApis {
     CheckpointRecord record = stored.get();
     return new CheckpointStore(cluster.getClient())
         .checkRecord(log, record)
-        .thenApply(_ -> describeOffset(exchange, log, record))
+        .thenCompose(_ -> skipGap(exchange, log, describeOffset(exchange, log, record)))
         .exceptionallyCompose(OffsetApis::describeAbandonedOffset)
         .exceptionally(_ -> describeAbsentOffset(Errors.LEADER_NOT_AVAILABLE.code()))
         .thenApply(partition -> partition.setPartitionIndex(log.index()));
+  }
+
+  /** Lag tools subtract a listed offset from the end of the log, which would count the gap. */
+  private CompletableFuture<OffsetFetchResponsePartition> skipGap(
+      KafkaExchange exchange, LogName log, OffsetFetchResponsePartition partition) {
+    TopicDescriptor topic = Objects.requireNonNull(exchange.getView().findTopic(log.topic()));
+    ChainConfiguration chain = exchange.getView().findChain(log);
+    long offset = partition.committedOffset();
+    if (chain == null || OffsetRanges.findRange(chain.repairs().acceptedLosses(), offset) == null) {
+      return CompletableFuture.completedFuture(partition);
+    }
+    return cluster
+        .getClient()
+        .getOffsetRange(log)
+        .thenApply(
+            range -> {
+              long nextOffset = range.skipLostEnd(Math.max(offset, topic.getFirstOffset()));
+              return nextOffset == offset
+                  ? partition
+                  : partition
+                      .setCommittedOffset(nextOffset)
+                      .setCommittedLeaderEpoch(LeaderEpochs.NO_EPOCH);
+            });
   }
 
   private static CompletableFuture<OffsetFetchResponseData> createFailure(

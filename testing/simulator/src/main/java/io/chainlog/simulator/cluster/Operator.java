@@ -207,6 +207,7 @@ public final class Operator {
       if (repairsLogs && !log.resolution().isEmpty()) {
         declareDestroyedNodesLost(log.resolution());
         acceptLossOfEpoch(log);
+        chooseForRestartedDisk(log);
         acceptLossOfRanges(log);
       }
     }
@@ -307,6 +308,18 @@ public final class Operator {
             .noneMatch(member -> cluster.hasIntactSuffix(member.identity(), log.logId()))) {
       cluster.countState(RareState.ALL_MEMBERS_OF_EPOCH_LOST);
       acceptLostEnd(log.log(), 0, Long.MAX_VALUE);
+    }
+  }
+
+  /** The last disk of a chain is current in every run, so both choices keep all entries. */
+  private void chooseForRestartedDisk(LogStatus log) {
+    if (log.waitReason().contains("only the restarted disk")) {
+      cluster.countState(RareState.ONE_RESTARTED_DISK_CHOSEN);
+      if (revertsMaintenance && areAllNodesUp() && log.epoch() % 2 == 0) {
+        acceptLostEnd(log.log(), 0, 0);
+      } else {
+        sendRequest(new AdminRequest.ResumeLog(TOPIC, log.log(), false));
+      }
     }
   }
 

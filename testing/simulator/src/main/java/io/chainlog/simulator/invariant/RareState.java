@@ -37,6 +37,8 @@ public enum RareState {
   NODE_DECLARED_LOST,
   /** Only a former member survived, so the log resumed on {@code log accept-data-loss}. */
   ALL_MEMBERS_OF_EPOCH_LOST,
+  /** The operator chose between a gap and the statement that the last disk is current. */
+  ONE_RESTARTED_DISK_CHOSEN,
   NODES_TRUSTED_IN_ADOPTION,
   STALE_CONTROLLER_LEADER,
   CHAIN_OF_ONE,

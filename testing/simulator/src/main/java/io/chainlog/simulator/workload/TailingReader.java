@@ -65,6 +65,20 @@ final class TailingReader implements SubscriptionListener {
     nextOffset++;
   }
 
+  /** Readers of odd logs pass the gap here, and the others after its error. */
+  @Override
+  public boolean handleLostEnd(long offset, long resumeOffset) {
+    if (log.getLogId() % 2 == 0) {
+      return false;
+    }
+    OffsetRange skipped = log.findSkippedRange(Math.max(nextOffset, log.getFirstOffset()));
+    if (skipped == null || resumeOffset > skipped.toOffset()) {
+      reportViolation("was moved to offset=" + resumeOffset);
+    }
+    nextOffset = resumeOffset;
+    return true;
+  }
+
   @Override
   public void handleError(ChainlogException error) {
     long offset = Math.max(nextOffset, log.getFirstOffset());

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.storage.memory.MemoryDirectory;
-import io.chainlog.testkit.ExpectedFailure;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -105,8 +105,7 @@ class SurvivorScenarioTest extends Scenario {
     assertRecovery();
   }
 
-  @RepeatedTest(1)
-  @ExpectedFailure(bug = "K3", message = "acts as head at")
+  @RepeatedTest(SEED_COUNT)
   void assignsNoOffsetAgainWhenTheOnlyRemainingDiskIsOld() {
     startChain(3);
     runFor(2000);
@@ -117,9 +116,12 @@ class SurvivorScenarioTest extends Scenario {
     nodeB.wipeDisk();
     nodeC.wipeDisk();
     cluster.getNodes().forEach(SimulatedNode::startProcess);
-    operator.setRepairsLogs(true);
+    runFor(3_000);
+    operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeB.getName(), false));
+    operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeC.getName(), false));
 
     assertAppendsWait();
+    assertThat(operator.getLogs().getFirst().resolution()).contains("log accept-data-loss");
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -196,6 +198,8 @@ class SurvivorScenarioTest extends Scenario {
     assertAppendsWait();
     operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeA.getName(), false));
     operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeB.getName(), false));
+    assertAppendsWait();
+    operator.sendRequest(new AdminRequest.ResumeLog(Operator.TOPIC, 0, false));
 
     assertRecovery();
   }

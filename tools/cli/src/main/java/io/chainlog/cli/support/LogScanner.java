@@ -75,8 +75,7 @@ public final class LogScanner implements SubscriptionListener {
                 .getOffsetRange(log)
                 .thenCompose(
                     range -> {
-                      long offset =
-                          Math.max(range.startOffset(), range.latestOffset() - entryCount);
+                      long offset = range.findOffsetBeforeEnd(entryCount);
                       canRetry.set(offset < range.latestOffset());
                       return scanEntries(
                           client,
@@ -112,6 +111,18 @@ public final class LogScanner implements SubscriptionListener {
     }
     nextOffset = entry.getOffset() + 1;
     visiting = false;
+  }
+
+  @Override
+  public boolean handleLostEnd(long offset, long resumeOffset) {
+    System.err.printf(
+        "An operator accepted the loss of any entries from offset %d on; continuing at offset %d.%n",
+        offset, resumeOffset);
+    nextOffset = resumeOffset;
+    if (resumeOffset >= endOffset) {
+      completion.complete(true);
+    }
+    return true;
   }
 
   @Override

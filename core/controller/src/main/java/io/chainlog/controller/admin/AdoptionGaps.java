@@ -1,0 +1,48 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.TopicDescriptor;
+import java.util.Collection;
+import java.util.List;
+
+/** Keeps an {@link Adoption} from assigning an offset that a lost history may have assigned. */
+final class AdoptionGaps {
+  private AdoptionGaps() {}
+
+  /** Lost decisions may have raised the reservation. {@code endOffset} is the highest reported. */
+  static TopicDescriptor skipReservation(TopicDescriptor topic, long endOffset) {
+    OffsetReservation last = topic.reservation();
+    return topic.withReservation(
+        new OffsetReservation(
+            topic.getFirstOffset(),
+            OffsetReservation.skipUnknownOffsets(
+                Math.max(endOffset, last == null ? 0 : last.endOffset()))));
+  }
+
+  /**
+   * Returns whether the log may have committed entries that none of the {@code witnesses} has. The
+   * lost table alone knew on which disks its chains were.
+   */
+  static boolean mayHaveLostEnd(
+      TopicDescriptor topic, Collection<ReplicaReport> witnesses, int lostDiskCount) {
+    long lastEpoch =
+        witnesses.stream()
+            .mapToLong(report -> report.durablePosition().epoch())
+            .reduce(0, Math::max);
+    List<ReplicaReport> lastMembers =
+        witnesses.stream().filter(report -> report.durablePosition().epoch() == lastEpoch).toList();
+    long runningCount =
+        lastMembers.stream()
+            .filter(report -> report.status() == ReplicaReport.Status.ACTIVE)
+            .count();
+    // The head of a later epoch would have needed one of them to leave this one.
+    if (runningCount >= topic.chainLength()) {
+      return false;
+    }
+    // A restarted disk may be an old image, and nothing contradicts a single one.
+    boolean reliesOnOneRestartedDisk =
+        lastMembers.size() == 1 && lastMembers.getFirst().epoch() == 0;
+    return lostDiskCount >= (reliesOnOneRestartedDisk ? 1 : topic.minChainLength());
+  }
+}

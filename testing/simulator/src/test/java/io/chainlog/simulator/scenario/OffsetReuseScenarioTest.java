@@ -1,0 +1,235 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.protocol.DeletedOffsetMessage;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LogGap;
+import io.chainlog.protocol.LostEndMessage;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.invariant.RequestKey;
+import io.chainlog.simulator.runtime.Network;
+import io.chainlog.simulator.workload.Payloads;
+import io.chainlog.storage.memory.MemoryDirectory;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** No offset is assigned twice after a loss, an adoption or the deletion of a topic. */
+class OffsetReuseScenarioTest extends Scenario {
+  private static final long STEP = OffsetReservation.DEFAULT_STEP;
+
+  @RepeatedTest(SEED_COUNT)
+  void resumesAfterAGapWhenTheOnlyDiskIsOld() {
+    leaveOldDiskOfHead();
+
+    acceptLostEnd();
+
+    assertThat(appendEntry(createRequestId())).isEqualTo(STEP);
+    assertRecovery();
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    assertRecovery();
+    runFor(4_000);
+    for (SimulatedNode member : getMembers()) {
+      var range = (Response.OffsetRange) waitForResponse(queryOffsetRange(member));
+      assertThat(range.gaps()).containsExactly(new LogGap(3, STEP, LogGap.Kind.END));
+      assertThat(readOffset(member, LOG_ID, 3).toString())
+          .contains("OFFSET_LOST", LostEndMessage.formatMessage(3, STEP));
+    }
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void resumesWithoutAGapOnceTheOperatorTrustsTheOnlyDisk() {
+    startChain(2);
+    nodeA.losePower();
+    nodeB.wipeDisk();
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+    runFor(3_000);
+    operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeB.getName(), false));
+    assertAppendsWait();
+    assertThat(operator.getLogs().getFirst().resolution())
+        .contains("log accept-data-loss", "log resume");
+
+    operator.sendRequest(new AdminRequest.ResumeLog(Operator.TOPIC, 0, false));
+
+    assertThat(appendEntry(createRequestId())).isEqualTo(3);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void answersNoReadBeforeTheGapHasCommitted() {
+    leaveOldDiskOfHead();
+    Network.Rule rule = dropGaps();
+    acceptLostEnd();
+    var queries = new ArrayList<List<Response>>();
+    for (int round = 0; round < 40; round++) {
+      cluster.getNodes().forEach(node -> queries.add(queryOffsetRange(node)));
+      runFor(100);
+    }
+
+    assertThat(queries.stream().flatMap(List::stream))
+        .isNotEmpty()
+        .allMatch(Response.Refused.class::isInstance);
+
+    network.removeRule(rule);
+    assertThat(appendEntry(createRequestId())).isEqualTo(STEP);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void keepsAnAcceptedGapThatNoDiskHasWhenTheControllersAreLost() {
+    leaveOldDiskOfHead();
+    network.dropMessages((_, _, message) -> message instanceof PeerMessage.Follow);
+    acceptLostEnd();
+    runFor(2_000);
+    assertThat(getReplica(nodeA).getEndOffset()).isEqualTo(3);
+
+    operator.setAdoptsNodeState(true);
+    cluster.getConsensus().restoreLog(0);
+    network.healNetwork();
+
+    assertThat(appendEntry(createRequestId())).isEqualTo(STEP);
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void leavesAGapInAnAdoptionThatGivesUpAWholeChain() {
+    startChain(3);
+    runFor(2_000);
+    nodeC.crashProcess();
+    waitForMembers(nodeA, nodeB);
+    appendEntries(5);
+    nodeA.wipeDisk();
+    nodeB.wipeDisk();
+    log.recordLostEnd(3);
+
+    operator.setAdoptsNodeState(true);
+    cluster.getConsensus().restoreLog(0);
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+
+    assertThat(appendEntry(createRequestId()))
+        .isEqualTo(STEP + OffsetReservation.UNKNOWN_OFFSET_COUNT);
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void leavesNoGapInAnAdoptionThatGivesUpOneOfThreeDisks() {
+    startChain(3);
+    runFor(2_000);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    nodeA.wipeDisk();
+
+    operator.setAdoptsNodeState(true);
+    cluster.getConsensus().restoreLog(0);
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+
+    assertThat(appendEntry(createRequestId())).isEqualTo(3);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void copiesAGapWithoutCountingItsOffsetsAsEntries() {
+    leaveOldDiskOfHead();
+    acceptLostEnd();
+    appendPastCache();
+    assertRecovery();
+    SimulatedNode tail = getMembers().getLast();
+    Network.Rule rule = dropMessagesTo(tail, PeerMessage.FetchReply.class);
+    tail.wipeDisk();
+    tail.startProcess();
+    waitUntil(
+        "the tail lacks the gap",
+        () -> getReplica(tail) != null && !getReplica(tail).getMissingRanges().isEmpty());
+
+    assertThat(tail.getProcess().getCore().createReports().getFirst().copy().remainingBytes())
+        .isLessThan(1 << 20);
+
+    network.removeRule(rule);
+    assertRecovery();
+    assertThat(getReplica(tail).getGapRanges()).containsExactly(new OffsetRange(3, STEP));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void startsARecreatedTopicAboveTheOffsetsOfTheDeletedOne() {
+    startChain(3);
+    operator.sendRequest(new AdminRequest.DeleteTopic(Operator.TOPIC, false));
+    waitUntil(
+        "the topic exists again", () -> operator.areChainsWhole() && getChain().logId() != LOG_ID);
+    int logId = getChain().logId();
+    SimulatedNode head = getMembers().getFirst();
+    byte[] entry = Payloads.encodeEntry(new RequestKey(CLIENT_ID, 0), 0);
+
+    Response response =
+        waitForResponse(
+            client.sendRequest(
+                head, id -> new Request.Append(id, logId, Request.NO_REQUEST_ID, entry)));
+
+    assertThat(((Response.Acknowledged) response).offset()).isEqualTo(STEP);
+    var refusal = (Response.Refused) readOffset(head, logId, 1);
+    assertThat(refusal.code()).isEqualTo(ErrorCode.OFFSET_TRIMMED);
+    assertThat(DeletedOffsetMessage.findFirstOffset(refusal.message())).isEqualTo(STEP);
+    assertThat(operator.getLogs().getFirst().startOffset()).isEqualTo(STEP);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void holdsAppendsAtTheEndOfTheReservationUntilItRises() {
+    cluster = new SimulatedCluster(loop, ClusterShape.createSingleLogShape(3));
+    cluster.setReservationStep(8);
+    startCluster();
+    cluster.getNodes().forEach(this::isolateFromControllers);
+    appendEntries(5);
+
+    List<Response> responses = sendAppend(nodeA, createRequestId());
+    runFor(1_000);
+    assertThat(responses).isEmpty();
+
+    network.healNetwork();
+    assertThat(((Response.Acknowledged) waitForResponse(responses)).offset()).isEqualTo(8);
+  }
+
+  /** Leaves three of four acknowledged entries, on a disk that the controllers take for current. */
+  private void leaveOldDiskOfHead() {
+    startChain(3);
+    runFor(2_000);
+    MemoryDirectory oldDisk = nodeA.getDirectory().copySyncedState();
+    cluster.getNodes().forEach(this::isolateFromControllers);
+    appendEntries(1);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    nodeA.rollBackDisk(oldDisk);
+    nodeB.wipeDisk();
+    nodeC.wipeDisk();
+    log.recordLostEnd(3);
+    network.healNetwork();
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+    runFor(3_000);
+    operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeB.getName(), false));
+    operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeC.getName(), false));
+    runFor(3_000);
+    assertThat(operator.getLogs().getFirst().waitReason())
+        .contains("only the restarted disk of " + nodeA.getName());
+  }
+
+  private void acceptLostEnd() {
+    ChainConfiguration chain = getChain();
+    operator.acceptLostEnd(0, 3, 0);
+    waitUntil("the loss is accepted", () -> getChain().epoch() > chain.epoch());
+  }
+
+  private Network.Rule dropGaps() {
+    return network.dropMessages(
+        (_, _, message) ->
+            message instanceof PeerMessage.Replicate replicate && replicate.batch().isGap());
+  }
+
+  private Response readOffset(SimulatedNode node, int logId, long offset) {
+    return waitForResponse(
+        client.sendRequest(node, id -> new Request.Read(id, logId, offset, 1, 1000)));
+  }
+}
