@@ -18,6 +18,12 @@ groups:
       - record: chainlog:log_copy_remaining_bytes
         expr: max by (job, topic, log) (chainlog_log_copy_remaining_bytes)
           or max by (job, topic, log) (last_over_time(chainlog_log_copy_remaining_bytes[1m]))
+      - record: chainlog:log_archive_lag_seconds
+        expr: max by (job, topic, log) (chainlog_log_archive_lag_seconds)
+          or max by (job, topic, log) (last_over_time(chainlog_log_archive_lag_seconds[1m]))
+      - record: chainlog:log_archive_failing
+        expr: max by (job, topic, log) (chainlog_log_archive_failing)
+          or max by (job, topic, log) (last_over_time(chainlog_log_archive_failing[1m]))
       - record: chainlog:cluster_logs
         expr: max by (job, state) (chainlog_cluster_logs)
           or max by (job, state) (last_over_time(chainlog_cluster_logs[1m]))
@@ -183,6 +189,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses Kafka connections. Raise its descriptor limit."
+      - alert: ChainlogArchiveBehind
+        expr: max by (job, topic) (chainlog:log_archive_lag_seconds > 120 or chainlog:log_archive_failing == 1)
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.topic }} is behind or fails, and retention waits for it; see `chainlog archive status`."
       - alert: ChainlogProcessNotReady
         expr: up{job="chainlog"} == 0 or chainlog_node_ready == 0 or chainlog_controller_ready == 0
         for: 2m

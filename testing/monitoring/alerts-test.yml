@@ -176,3 +176,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="ChainlogReaderFallsBehind"}', value: 1}
           - {labels: '{alertname="ChainlogReplicaDiverged"}', value: 1}
+  - name: one archiver stops at 5 min, and an idle log has a damaged object from 10 min on
+    interval: 1m
+    input_series:
+      - {series: 'chainlog_controller_leader{job="chainlog"}', values: 1+0x30}
+      - {series: 'chainlog_log_archive_lag_seconds{job="chainlog", topic="busy", log="0"}', values: 20+0x4 20+60x25}
+      - {series: 'chainlog_log_archive_lag_seconds{job="chainlog", topic="idle", log="0"}', values: 0+0x30}
+      - {series: 'chainlog_log_archive_failing{job="chainlog", topic="idle", log="0"}', values: 0+0x9 1+0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="ChainlogArchiveBehind"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - {labels: '{alertname="ChainlogArchiveBehind"}', value: 2}

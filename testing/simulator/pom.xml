@@ -28,6 +28,11 @@
     </dependency>
     <dependency>
       <groupId>io.chainlog</groupId>
+      <artifactId>chainlog-archive</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.chainlog</groupId>
       <artifactId>chainlog-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 
 /** The message of {@link ErrorCode#OFFSET_LOST}. */
 public final class LostRangeMessage {
-  private static final Pattern FIRST_OFFSET = Pattern.compile("offsets (\\d+) to ");
+  private static final Pattern FIRST_OFFSET = Pattern.compile("offsets? (\\d+) (?:to|on)");
   private static final Pattern NEXT_OFFSET = Pattern.compile("nextOffset=(\\d+)");
 
   private LostRangeMessage() {}

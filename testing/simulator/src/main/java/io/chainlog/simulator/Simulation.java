@@ -1,6 +1,7 @@
 package io.chainlog.simulator;
 
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.simulator.archive.ArchiveWorkload;
 import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.CostModel;
 import io.chainlog.simulator.cluster.Operator;
@@ -31,6 +32,9 @@ public final class Simulation {
 
   private static final List<String> SITES = List.of("east", "west", "north");
 
+  /** The topic has an archive in the seeds that are multiples of this. */
+  private static final int ARCHIVE_SEED_PERIOD = 8;
+
   private Simulation() {}
 
   /** Runs {@code seed}, and writes a line for each message and fault to {@code traceOutput}. */
@@ -43,8 +47,8 @@ public final class Simulation {
       cluster.setReservationStep(32L << (seed / 4 % 6));
     }
     Throwable failure = null;
-    try {
-      runPhases(cluster);
+    try (var archive = new ArchiveWorkload(cluster)) {
+      runPhases(cluster, seed % ARCHIVE_SEED_PERIOD == 0 ? archive : null);
     } catch (RuntimeException | Error thrown) {
       failure = thrown;
     }
@@ -65,7 +69,7 @@ public final class Simulation {
         failure);
   }
 
-  private static void runPhases(SimulatedCluster cluster) {
+  private static void runPhases(SimulatedCluster cluster, @Nullable ArchiveWorkload archive) {
     EventLoop loop = cluster.getLoop();
     if (loop.drawChance(0.5)) {
       cluster.setMinimumFailureTimeoutNanos(EventLoop.convertMillis(loop.drawLogUniform(2, 100)));
@@ -85,6 +89,11 @@ public final class Simulation {
         .waitUntil(() -> !cluster.getChains().isEmpty(), () -> "the topic was not created");
     SurvivorObserver.observeCluster(cluster);
     new PlannedEpochCheck(loop, operator).checkPeriodically();
+    if (archive != null) {
+      archive.startArchiving(operator);
+      new RecoveryCheck(cluster, operator)
+          .waitUntil(archive::isEnabled, () -> "the archive was not set");
+    }
 
     if (loop.drawChance(0.5)) {
       loop.runFor(WARM_UP_NANOS);
@@ -106,6 +115,13 @@ public final class Simulation {
 
     var recovery = new RecoveryCheck(cluster, operator);
     finishRun(recovery, workload);
+    if (archive != null) {
+      archive.stopFaults();
+      recovery.waitUntil(archive::isComplete, () -> "the archive is incomplete: " + archive);
+      archive.checkAndRemoveArchive();
+      recovery.waitUntil(archive::isRemoved, () -> "the archive was not removed");
+      archive.close();
+    }
     if (PermanentFault.isTolerable(cluster, operator.listDivergedNodes())
         && loop.drawChance(0.15)) {
       // A planned stop or a restart of most controllers that is in progress is a second fault.

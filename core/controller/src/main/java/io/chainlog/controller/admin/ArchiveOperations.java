@@ -96,11 +96,14 @@ final class ArchiveOperations {
   }
 
   private TopicDescriptor withUrl(TopicDescriptor topic, String url) {
+    // A new verification must not excuse a missing object.
     List<Long> startOffsets =
-        topic.logIds().stream()
-            .map(logId -> state.hasLog(logId) ? state.getLog(logId).chain().trimOffset() : 0)
-            .map(offset -> Math.max(offset, topic.getFirstOffset()))
-            .toList();
+        url.equals(topic.archive().url())
+            ? topic.archive().startOffsets()
+            : topic.logIds().stream()
+                .map(logId -> state.hasLog(logId) ? state.getLog(logId).chain().trimOffset() : 0)
+                .map(offset -> Math.max(offset, topic.getFirstOffset()))
+                .toList();
     return topic.withArchive(
         url.isEmpty()
             ? ArchiveSettings.NONE

@@ -55,6 +55,12 @@ public final class CheckpointCompactor implements AutoCloseable {
   /** By log index, the number of values that the last compaction copied. */
   private final Map<Integer, Long> copiedCounts = new HashMap<>();
 
+  /**
+   * By log index, where the last compaction ended. An archive can delay its trim, and the untrimmed
+   * entries must not cause a compaction at every interval.
+   */
+  private final Map<Integer, Long> compactedOffsets = new HashMap<>();
+
   /** The indexes of the headed logs whose last compaction failed. */
   private final Set<Integer> failedLogIndexes = ConcurrentHashMap.newKeySet();
 
@@ -118,7 +124,7 @@ public final class CheckpointCompactor implements AutoCloseable {
   private void compactLog(ChainlogClient client, LogName log) throws InterruptedException {
     LogRange range = awaitResult(client.getOffsetRange(log));
     long endOffset = range.latestOffset();
-    if (endOffset - range.startOffset()
+    if (endOffset - Math.max(range.startOffset(), compactedOffsets.getOrDefault(log.index(), 0L))
         < 2 * copiedCounts.getOrDefault(log.index(), 0L) + MIN_OBSOLETE_COUNT) {
       return;
     }
@@ -152,6 +158,7 @@ public final class CheckpointCompactor implements AutoCloseable {
         new AdminRequest.TrimCheckpoints(log.index(), endOffset),
         new AdminCondition(0, base.revision(), 0));
     copiedCounts.put(log.index(), copiedCount);
+    compactedOffsets.put(log.index(), endOffset);
     LOGGER.info("Compacted log {} below offset={}, copiedCount={}", log, endOffset, copiedCount);
   }
 

@@ -1,0 +1,219 @@
+package io.chainlog.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainlog.archive.format.ObjectName;
+import io.chainlog.archive.read.ScanRange;
+import io.chainlog.archive.store.ArchiveIntegrityException;
+import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.archive.upload.UploadJob;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.admin.AdminRequest;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class LogUploaderTest extends ArchiveFixture {
+  @Test
+  void adoptsTheObjectOfAnArchiverThatDidNotReport() {
+    log.uploadAll(store);
+    log.appendBatches(5);
+    log.requestObserver =
+        request -> {
+          if (request instanceof AdminRequest.ReportArchivedOffset) {
+            throw new IllegalStateException("killed");
+          }
+        };
+    assertThatThrownBy(() -> log.uploadAll(store)).hasMessage("killed");
+    log.requestObserver = _ -> {};
+    log.appendBatches(5);
+    log.uploadAll(store);
+
+    assertThat(listNames(1)).extracting(ObjectName::firstOffset).containsExactly(0L, 15L);
+    assertArchiveEquals(log);
+  }
+
+  @Test
+  void keepsTheObjectOfAnArchiverThatWasFaster() {
+    log.uploadAll(store);
+    log.appendBatches(5);
+    UploadJob shorterJob = log.createJob();
+    log.appendBatches(5);
+    var checkCount = new AtomicInteger();
+    // The second check of a job precedes its upload.
+    log.requestObserver =
+        request -> {
+          if (request instanceof AdminRequest.CheckArchiveHistory
+              && checkCount.incrementAndGet() == 2) {
+            log.runJob(store, shorterJob);
+          }
+        };
+    log.runJob(store, log.createJob());
+    assertThat(log.archivedOffset).isEqualTo(15);
+
+    log.uploadAll(store);
+    assertArchiveEquals(log);
+  }
+
+  @Test
+  void uploadsNothingIntoAHistoryThatHasEnded() {
+    log.uploadAll(store);
+    log.appendBatches(5);
+    var checkCount = new AtomicInteger();
+    log.requestObserver =
+        _ -> log.historyId = checkCount.incrementAndGet() == 2 ? 2 : log.historyId;
+
+    assertThatThrownBy(() -> log.uploadAll(store)).hasMessage("stale history");
+    assertThat(listNames(1)).isEmpty();
+  }
+
+  @Test
+  void continuesAfterARestartWithoutReadingTheArchiveAgain() {
+    log.appendBatches(400);
+    log.uploadAll(store);
+    long readBytes = store.getReadByteCount();
+    log.historyId = 2;
+    log.uploadAll(store);
+    assertThat(store.getReadByteCount() - readBytes).isLessThan(readBytes / 10);
+
+    log.historyId = 3;
+    log.appendBatches(5);
+    log.uploadAll(store);
+    assertThat(listNames(3)).extracting(ObjectName::firstOffset).containsExactly(1200L);
+    assertArchiveEquals(log);
+  }
+
+  @Test
+  void relearnsTheArchivedOffsetThatTheControllersHaveLost() {
+    log.appendBatches(100);
+    log.uploadAll(store);
+    log.trimOffset = 300;
+    ModelLog adopted = log.copyLog(2);
+    adopted.archivedOffset = 0;
+    adopted.digest = "";
+    adopted.appendBatches(5);
+    adopted.uploadAll(store);
+
+    assertArchiveEquals(adopted);
+  }
+
+  @Test
+  void separatesACopyOfTheClusterFromItsOriginal() {
+    log.appendBatches(100);
+    log.uploadAll(store);
+    log.appendBatches(10);
+    ModelLog copy = log.copyLog(2);
+    log.appendBatches(100);
+    log.uploadAll(store);
+    copy.appendBatches(200);
+    copy.uploadAll(store);
+    log.appendBatches(5);
+    log.uploadAll(store);
+
+    assertArchiveEquals(log, 1L);
+    assertArchiveEquals(copy, 2L);
+    assertThatThrownBy(this::openLog).hasMessageContainingAll("conflicting histories", "--history");
+  }
+
+  @Test
+  void continuesAfterTheArchivedPartOfAnAcceptedLoss() {
+    log.appendBatches(10);
+    ModelLog survivor = log.copyLog(2);
+    log.appendBatches(10);
+    log.uploadAll(store);
+    survivor.appendGap(1_000_000);
+    survivor.appendBatches(1);
+    survivor.uploadAll(store);
+
+    assertThat(scanLog(ScanRange.ALL)).hasSize(63);
+    assertThat(gaps).containsExactly(new OffsetRange(60, 1_000_030));
+  }
+
+  @Test
+  void sharesNoObjectThatDiffersBeforeAGap() {
+    log.appendBatches(10);
+    log.uploadAll(store);
+    ModelLog copy = log.copyLog(2);
+    log.appendBatches(10);
+    log.uploadAll(store);
+    copy.appendBatches(2);
+    copy.appendGap(1_000_000);
+    copy.uploadAll(store);
+
+    assertArchiveEquals(copy, 2L);
+  }
+
+  @Test
+  void namesAMissingLastObjectAndReplacesItInANewHistory() {
+    log.appendBatches(200);
+    log.uploadAll(store);
+    String key = listNames(1).getLast().formatKey();
+    store.deleteObject(key);
+    log.appendBatches(1);
+
+    assertThatThrownBy(() -> log.uploadAll(store)).isInstanceOf(ArchiveIntegrityException.class);
+    assertThat(log.failure).contains(key + " is missing");
+    log.historyId = 2;
+    log.uploadAll(store);
+    assertArchiveEquals(log);
+  }
+
+  @Test
+  void replacesADamagedObjectOnlyWhileTheLogHasItsEntries() {
+    log.appendBatches(200);
+    log.uploadAll(store);
+    List<ObjectName> names = listNames(1);
+    replaceObject(names.get(2).formatKey(), bytes -> flipBit(bytes, 100));
+    log.archivedOffset = 0;
+    log.digest = "";
+
+    ModelLog trimmed = log.copyLog(3);
+    trimmed.trimOffset = names.get(2).firstOffset() + 1;
+    assertThatThrownBy(() -> trimmed.uploadAll(store))
+        .hasMessageContaining(names.get(2).formatKey() + " is damaged");
+
+    log.trimOffset = names.get(2).firstOffset();
+    log.historyId = 2;
+    log.uploadAll(store);
+    assertArchiveEquals(log);
+  }
+
+  @Test
+  void refusesAnEmptyStoreForATrimmedLog() {
+    log.appendBatches(10);
+    log.trimOffset = 3;
+
+    assertThatThrownBy(() -> log.uploadAll(store)).hasMessageContaining("trimmed below offset=3");
+    assertThat(log.archivedOffset).isZero();
+  }
+
+  @Test
+  void refusesEntriesThatDifferWithinOneHistory() {
+    log.uploadAll(store);
+    ModelLog rolledBack = log.copyLog(1);
+    log.appendBatches(5);
+    log.uploadAll(store);
+    rolledBack.appendBatches(10);
+
+    assertThatThrownBy(() -> rolledBack.uploadAll(store))
+        .hasMessageContaining(listNames(1).getFirst().formatKey() + " is foreign");
+    assertThat(rolledBack.archivedOffset).isZero();
+  }
+
+  @Test
+  void refusesAStoreWithoutConditionalWrites() {
+    var overwritingStore =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (_, method, arguments) -> {
+                  Object result = method.invoke(store, arguments);
+                  return method.getName().equals("createObject") ? true : result;
+                });
+
+    assertThatThrownBy(() -> log.uploadAll(overwritingStore)).hasMessageContaining("If-None-Match");
+  }
+}

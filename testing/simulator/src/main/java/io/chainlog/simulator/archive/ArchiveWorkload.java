@@ -1,0 +1,214 @@
+package io.chainlog.simulator.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainlog.archive.format.LogLocation;
+import io.chainlog.archive.read.ArchivedLog;
+import io.chainlog.archive.store.MemoryObjectStore;
+import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.ArchiveStatus;
+import io.chainlog.cluster.admin.ArchivedLogStatus;
+import io.chainlog.cluster.admin.ClusterStatus;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.invariant.ReferenceLog;
+import io.chainlog.simulator.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Archives the topic with one to three archivers, which are killed and paused, while the store
+ * fails and an operator trims as far as the controllers allow.
+ */
+public final class ArchiveWorkload implements AutoCloseable {
+  private static final String URL = "s3://simulated";
+  private static final long CHECK_INTERVAL_NANOS = EventLoop.convertMillis(20);
+
+  private final SimulatedCluster cluster;
+  private final EventLoop loop;
+  private final ObjectStore store = new MemoryObjectStore();
+  private final TrimmedEntriesAreArchived invariant = new TrimmedEntriesAreArchived(store);
+  private final List<SimulatedArchiver> archivers = new ArrayList<>();
+  private FaultyObjectStore.StoreFaults storeFaults = FaultyObjectStore.StoreFaults.NONE;
+  private @Nullable Operator operator;
+  private @Nullable ArchiveStatus status;
+  private long nextRepairNanos;
+  private boolean isEnabled;
+  private boolean hasFaults;
+  private boolean hasInjectedDamage;
+  private boolean isRemoving;
+  private boolean isClosed;
+
+  public ArchiveWorkload(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.loop = cluster.getLoop();
+  }
+
+  /** Must precede the first trim, which must wait for {@link #isEnabled}. */
+  public void startArchiving(Operator operator) {
+    this.operator = operator;
+    for (int index = loop.getRandom().nextInt(1, 4); index > 0; index--) {
+      var archiver =
+          new SimulatedArchiver(
+              cluster,
+              operator,
+              "archiver" + index,
+              waiter -> new FaultyObjectStore(loop, store, waiter, () -> storeFaults));
+      archivers.add(archiver);
+      repeatAction(100, () -> requestStatus(archiver));
+    }
+    hasFaults = true;
+    repeatAction(500, this::updateSettings);
+    repeatAction(700, this::injectFault);
+    repeatAction(300, this::requestTrim);
+    checkTrims();
+  }
+
+  public boolean isEnabled() {
+    return isEnabled;
+  }
+
+  public void stopFaults() {
+    hasFaults = false;
+    storeFaults = FaultyObjectStore.StoreFaults.NONE;
+  }
+
+  /** Returns whether the last status shows every committed entry as archived. */
+  public boolean isComplete() {
+    ArchiveStatus archive = status;
+    return archive != null
+        && archive.logs().stream()
+            .allMatch(
+                log ->
+                    log.confirmed()
+                        && log.failure().isEmpty()
+                        && log.archivedOffset() >= getReferenceLog(archive, log).getCommitOffset());
+  }
+
+  /** Compares the complete archive with the reference logs, and begins to remove it. */
+  public void checkAndRemoveArchive() {
+    ArchiveStatus archive = requireNonNull(status);
+    for (ArchivedLogStatus log : archive.logs()) {
+      TrimmedEntriesAreArchived.checkScan(
+          ArchivedLog.openHistory(store, locateLog(archive, log), log.historyId()),
+          getReferenceLog(archive, log));
+    }
+    isRemoving = true;
+  }
+
+  public boolean isRemoved() {
+    return isRemoving && !isEnabled;
+  }
+
+  /** Ends the archivers' threads and timers. */
+  @Override
+  public void close() {
+    isClosed = true;
+    archivers.forEach(SimulatedArchiver::killProcess);
+  }
+
+  private void requestStatus(SimulatedArchiver archiver) {
+    requireNonNull(operator)
+        .sendRequest(
+            new AdminRequest.GetStatus(Long.MAX_VALUE),
+            response -> {
+              if (response instanceof AdminResponse.Status(ClusterStatus received) && !isClosed) {
+                status = received.archives().isEmpty() ? status : received.archives().getFirst();
+                archiver.handleStatus(received.archives());
+              }
+            });
+  }
+
+  private void updateSettings() {
+    if (isEnabled == isRemoving) {
+      boolean enables = !isRemoving;
+      requireNonNull(operator)
+          .sendRequest(
+              new AdminRequest.SetArchive(Operator.TOPIC, enables ? URL : "", false, false),
+              response ->
+                  isEnabled = response instanceof AdminResponse.Result ? enables : isEnabled);
+    } else if (isEnabled && status != null && loop.getNowNanos() >= nextRepairNanos) {
+      status.logs().stream()
+          .map(ArchivedLogStatus::failure)
+          .filter(failure -> failure.startsWith("object "))
+          .findFirst()
+          .ifPresent(this::repairObject);
+    }
+  }
+
+  /** No race between archivers may look like damage, because that needs an operator. */
+  private void repairObject(String failure) {
+    if (!hasInjectedDamage) {
+      throw new AssertionError(
+          "an archiver has reported a bad object in an intact store: " + failure);
+    }
+    nextRepairNanos = loop.getNowNanos() + EventLoop.convertMillis(10_000);
+    requireNonNull(operator)
+        .sendRequest(new AdminRequest.SetArchive(Operator.TOPIC, URL, true, false));
+  }
+
+  private void injectFault() {
+    if (!hasFaults) {
+      return;
+    }
+    SimulatedArchiver archiver = loop.drawElement(archivers);
+    switch (loop.getRandom().nextInt(10)) {
+      case 0, 1 -> archiver.killProcess();
+      case 2, 3 -> archiver.pauseProcess(EventLoop.convertMillis(loop.drawLogUniform(10, 4000)));
+      case 4 -> storeFaults = new FaultyObjectStore.StoreFaults(1, 0);
+      case 5 -> storeFaults = new FaultyObjectStore.StoreFaults(0.05, 0);
+      case 6 -> {
+        storeFaults = new FaultyObjectStore.StoreFaults(0, 0.3);
+        hasInjectedDamage = true;
+      }
+      default -> storeFaults = FaultyObjectStore.StoreFaults.NONE;
+    }
+  }
+
+  private void requestTrim() {
+    if (isEnabled && !isRemoving && status != null) {
+      ArchivedLogStatus log = loop.drawElement(status.logs());
+      long offset = loop.drawChance(0.5) ? log.archivedOffset() : log.commitOffset();
+      requireNonNull(operator)
+          .sendRequest(new AdminRequest.TrimLog(Operator.TOPIC, log.log(), offset, false));
+    }
+  }
+
+  private void checkTrims() {
+    ArchiveStatus archive = status;
+    if (isRemoving || isClosed) {
+      return;
+    }
+    for (ArchivedLogStatus log : archive == null ? List.<ArchivedLogStatus>of() : archive.logs()) {
+      invariant.checkLog(locateLog(requireNonNull(archive), log), getReferenceLog(archive, log));
+    }
+    loop.schedule(CHECK_INTERVAL_NANOS, this::checkTrims);
+  }
+
+  private void repeatAction(int meanIntervalMs, Runnable action) {
+    loop.schedule(
+        EventLoop.convertMillis(loop.getRandom().nextInt(1, 2 * meanIntervalMs)),
+        () -> {
+          if (!isClosed) {
+            action.run();
+            repeatAction(meanIntervalMs, action);
+          }
+        });
+  }
+
+  private ReferenceLog getReferenceLog(ArchiveStatus archive, ArchivedLogStatus log) {
+    return cluster.getChecker().getLog(archive.topic().logIds().get(log.log()));
+  }
+
+  private static LogLocation locateLog(ArchiveStatus archive, ArchivedLogStatus log) {
+    return new LogLocation(archive.topic().name(), archive.topic().topicId(), log.log());
+  }
+
+  @Override
+  public String toString() {
+    return String.valueOf(status);
+  }
+}
