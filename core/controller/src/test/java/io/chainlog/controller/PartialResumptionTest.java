@@ -144,6 +144,39 @@ class PartialResumptionTest {
     cluster.waitUntilWhole(10_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"return", "request", "restart"})
+  void suspendsAgeLimitAfterLongWaitOfLog(String endOfWait) {
+    cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, 24_000, false));
+    cutPower(List.of(tail));
+    cluster.runFor(20_000);
+    assertThat(cluster.listTopics().getFirst().hasActiveAgeLimit()).isTrue();
+    List.of(head, middle, tail).forEach(node -> node.replicas.get(0).retentionOffset = 1000);
+
+    switch (endOfWait) {
+      case "return" -> tail.startProcess();
+      case "request" -> cluster.sendAdmin(new AdminRequest.ResumeAllLogs(false));
+      default -> cutPower(List.of());
+    }
+    cluster.waitUntilWhole(10_000);
+    cluster.runFor(3000);
+
+    assertThat(cluster.listTopics().getFirst().hasActiveAgeLimit()).isFalse();
+    assertThat(head.chains.get(0).trimOffset()).isZero();
+  }
+
+  @Test
+  void keepsAgeLimitOfLogThatHasNotWaited() {
+    cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, 24_000, false));
+    cutPower(spares);
+    cluster.runFor(20_000);
+
+    spares.forEach(ModelNode::startProcess);
+    cluster.runFor(3000);
+
+    assertThat(cluster.listTopics().getFirst().hasActiveAgeLimit()).isTrue();
+  }
+
   @Test
   void refusesChangesOfUnverifiedLog() {
     cutPower(List.of(tail));

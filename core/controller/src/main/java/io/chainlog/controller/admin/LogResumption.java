@@ -7,7 +7,6 @@ import io.chainlog.controller.planning.CoverageRule;
 import io.chainlog.controller.planning.RecoveryPlanner;
 import io.chainlog.controller.planning.ReplicaView;
 import io.chainlog.controller.state.Change;
-import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.EpochRecord;
 import io.chainlog.controller.state.LogEditor;
@@ -30,8 +29,7 @@ final class LogResumption {
   private LogResumption() {}
 
   static AdminOutcome resumeLogs(ClusterState state, List<ChainView> views, boolean preview) {
-    ClusterSettings settings = state.getSettings();
-    UnverifiedState unverified = settings.restore().unverified();
+    UnverifiedState unverified = state.getSettings().restore().unverified();
     var changes = new ArrayList<Change>();
     var resumedLogIds = new HashSet<Integer>();
     var effects = new ArrayList<String>();
@@ -60,10 +58,10 @@ final class LogResumption {
     }
     List<Integer> remainingLogIds =
         unverified.logIds().stream().filter(logId -> !resumedLogIds.contains(logId)).toList();
-    if (remainingLogIds.size() < unverified.logIds().size()) {
-      var remaining = new UnverifiedState(unverified.nodeIds(), remainingLogIds);
-      changes.add(new Change.PutSettings(settings.withUnverified(remaining)));
-    }
+    changes.addAll(
+        StateVerifier.planProgress(
+            state,
+            new UnverifiedState(unverified.nodeIds(), remainingLogIds, unverified.stopTimeMs())));
     return AdminOutcome.createResult(preview, changes, effects);
   }
 

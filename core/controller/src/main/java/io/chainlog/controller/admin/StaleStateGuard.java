@@ -214,6 +214,7 @@ public final class StaleStateGuard {
     var changes = new ArrayList<Change>();
     changes.add(new Change.PutSettings(state.getSettings().withRestore(next)));
     if (newerState.isEmpty()) {
+      changes.addAll(StateVerifier.planSuspensions(state, next.unverified(), clusterTimeMs));
       new AdminHistory(state).planPreviewExpiry(clusterTimeMs).ifPresent(changes::add);
     }
     return changes;

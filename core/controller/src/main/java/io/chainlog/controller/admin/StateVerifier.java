@@ -3,9 +3,13 @@ package io.chainlog.controller.admin;
 import io.chainlog.cluster.Poll;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.SuccessionRule;
+import io.chainlog.controller.retention.RetentionRules;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.LogRecord;
 import io.chainlog.controller.state.UnverifiedState;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -37,12 +41,43 @@ final class StateVerifier {
     if (downIds.isEmpty()) {
       return UnverifiedState.NONE;
     }
+    UnverifiedState previous = state.getSettings().restore().unverified();
     return new UnverifiedState(
         downIds,
         logIds.stream()
             .filter(logId -> state.hasLog(logId) && !isVerified(state.getLog(logId)))
             .sorted()
-            .toList());
+            .toList(),
+        previous.logIds().isEmpty() ? state.getRecordedTimeMs() : previous.stopTimeMs());
+  }
+
+  /**
+   * Returns the changes that record {@code remaining}. A log that it no longer lists has served no
+   * reads since its stop, so its wait counts as an outage for retention by age.
+   */
+  static List<Change> planProgress(ClusterState state, UnverifiedState remaining) {
+    ClusterSettings settings = state.getSettings();
+    UnverifiedState previous = settings.restore().unverified();
+    if (remaining.nodeIds().equals(previous.nodeIds())
+        && remaining.logIds().equals(previous.logIds())) {
+      return List.of();
+    }
+    var changes = new ArrayList<>(planSuspensions(state, remaining, state.getRecordedTimeMs()));
+    changes.add(new Change.PutSettings(settings.withUnverified(remaining)));
+    return changes;
+  }
+
+  static List<Change> planSuspensions(ClusterState state, UnverifiedState remaining, long timeMs) {
+    UnverifiedState previous = state.getSettings().restore().unverified();
+    return RetentionRules.suspendAgeLimits(
+        state.getTopics().stream()
+            .filter(
+                topic ->
+                    topic.logIds().stream()
+                        .anyMatch(
+                            logId -> previous.containsLog(logId) && !remaining.containsLog(logId)))
+            .toList(),
+        timeMs - previous.stopTimeMs());
   }
 
   private boolean isVerified(LogRecord log) {

@@ -5,7 +5,6 @@ import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.session.ClusterObserver;
 import io.chainlog.controller.state.Change;
-import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.NodeRecord;
 import io.chainlog.controller.state.UnverifiedState;
@@ -63,17 +62,14 @@ public final class TablePropagation {
   }
 
   private List<Change> planVerification() {
-    ClusterSettings settings = state.getSettings();
-    UnverifiedState unverified = settings.restore().unverified();
+    UnverifiedState unverified = state.getSettings().restore().unverified();
     if (unverified.nodeIds().isEmpty()) {
       return List.of();
     }
     UnverifiedState remaining =
         new StateVerifier(state, observer.viewNodes(nowMs))
             .selectUnverified(unverified.nodeIds(), unverified.logIds());
-    return remaining.equals(unverified)
-        ? List.of()
-        : List.of(new Change.PutSettings(settings.withUnverified(remaining)));
+    return StateVerifier.planProgress(state, remaining);
   }
 
   /** Returns whether the next polls may turn a refusal of the request into a success. */

@@ -23,10 +23,12 @@ public final class RetentionRules {
    */
   public static List<Change> planSuspensions(ClusterState state, long timeMs) {
     long gapMs = timeMs - state.getRecordedTimeMs();
-    if (gapMs < MIN_GAP_MS) {
-      return List.of();
-    }
-    return state.getTopics().stream()
+    return gapMs < MIN_GAP_MS ? List.of() : suspendAgeLimits(state.getTopics(), gapMs);
+  }
+
+  /** Returns the suspensions that a stop of {@code topics} for {@code gapMs} calls for. */
+  public static List<Change> suspendAgeLimits(List<TopicDescriptor> topics, long gapMs) {
+    return topics.stream()
         .filter(TopicDescriptor::hasActiveAgeLimit)
         .filter(topic -> gapMs >= Math.clamp(topic.retentionMs() / 2, MIN_GAP_MS, MAX_GAP_MS))
         .<Change>map(topic -> new Change.PutTopic(topic.suspendAgeLimit()))
