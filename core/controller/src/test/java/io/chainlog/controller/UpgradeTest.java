@@ -5,6 +5,7 @@ import static io.chainlog.cluster.ClusterVersion.RELEASE_1_2;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.VersionRange;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -52,6 +53,28 @@ class UpgradeTest {
     cluster.runFor(500);
     assertThat(cluster.getStatus().clusterVersion()).isEqualTo(RELEASE_1_2);
     assertThat(cluster.sendAdmin(FINALIZE)).isInstanceOf(AdminResponse.Result.class);
+  }
+
+  @Test
+  void reservesOffsetsOfExistingTopicsAtFinalization() {
+    assertThat(cluster.listTopics().getFirst().reservation()).isNull();
+
+    finalizeUpgrade();
+
+    assertThat(cluster.listTopics().getFirst().reservation())
+        .isEqualTo(new OffsetReservation(0, OffsetReservation.DEFAULT_STEP));
+  }
+
+  @Test
+  void startsAboveTheUnknownOffsetsOfATopicThatWasDeletedBeforeFinalization() {
+    cluster.sendAdmin(new AdminRequest.DeleteTopic(cluster.listTopics().getFirst().name(), false));
+    finalizeUpgrade();
+    cluster.runFor(1000);
+
+    cluster.createTopic(2);
+
+    assertThat(cluster.listTopics().getFirst().getFirstOffset())
+        .isEqualTo(OffsetReservation.UNKNOWN_OFFSET_COUNT);
   }
 
   @Test

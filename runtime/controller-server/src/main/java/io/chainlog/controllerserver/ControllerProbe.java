@@ -172,7 +172,8 @@ final class ControllerProbe implements ProcessProbe {
     metrics.addGauge(
         "log_chain_length", "Copies that the topic requires.", log.chainLength(), labels);
     metrics.addGauge("log_epoch", "Current epoch.", log.epoch(), labels);
-    metrics.addGauge("log_commit_offset", "Entries ever committed.", log.commitOffset(), labels);
+    metrics.addGauge(
+        "log_commit_offset", "The end of the committed offsets.", log.commitOffset(), labels);
     metrics.addGauge("log_stored_bytes", "Size of one replica.", log.storedBytes(), labels);
     metrics.addGauge(
         "log_append_bytes_per_second", "Recent append rate.", log.appendBytesPerSecond(), labels);

@@ -149,7 +149,7 @@ final class NodeDriver implements NodeEnvironment {
   }
 
   private void handlePeerMessage(NodeIdentity sender, PeerMessage message) {
-    if (message instanceof PeerMessage.Replicate replicate) {
+    if (message instanceof PeerMessage.Replicate replicate && !replicate.batch().isGap()) {
       runtime
           .coreLoop()
           .recordEntries(replicate.batch().getEntryCount(), replicate.batch().getByteCount());

@@ -60,6 +60,7 @@ public final class Adoption {
   private final StaleStateGuard guard;
   private final NodeObservations observations;
   private final Catalog catalog;
+  private final boolean isFromBackup;
 
   /** Each is live or lost. */
   private final List<NodeView> nodes;
@@ -76,7 +77,8 @@ public final class Adoption {
   /** The data directories that the adoption gives up. */
   private int lostDiskCount;
 
-  Adoption(ClusterState state, StaleStateGuard guard, long nowMs) {
+  Adoption(ClusterState state, StaleStateGuard guard, boolean isFromBackup, long nowMs) {
+    this.isFromBackup = isFromBackup;
     this.state = state;
     this.guard = guard;
     observations = guard.getObservations();
@@ -302,7 +304,8 @@ public final class Adoption {
     long gapEndOffset =
         reservation != null
                 && !witnesses.isEmpty()
-                && AdoptionGaps.mayHaveLostEnd(topic, witnesses.values(), lostDiskCount)
+                && (isFromBackup
+                    || AdoptionGaps.mayHaveLostEnd(topic, witnesses.values(), lostDiskCount))
             ? reservation.endOffset()
             : 0;
     losses.add(
@@ -322,7 +325,7 @@ public final class Adoption {
               .formatted(log.formatName()));
     } else if (gapEndOffset > 0) {
       effects.add(
-          "Log %s may have had later entries on the disks that are given up. %s"
+          "Log %s may have had later entries than these nodes hold. %s"
               .formatted(log.formatName(), DataLossEffects.describeGap(gapEndOffset)));
     }
     changes.add(new Change.PutLog(log, state.hasLog(logId) ? CAUSE : null));

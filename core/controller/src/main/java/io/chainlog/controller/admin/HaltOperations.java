@@ -43,7 +43,7 @@ public final class HaltOperations {
           LogIdConflicts.checkTombstones(state, observations);
           LogIdConflicts.checkListedTopics(state, observations);
           AdminOutcome outcome =
-              new Adoption(state, guard, nowMs)
+              new Adoption(state, guard, adopt.fromBackup(), nowMs)
                   .planAdoption(clusterTimeMs, random.getAsLong(), adopt.preview());
           yield new DirectoryPreviews(state, adopt, observations.viewNodes(nowMs))
               .guardOutcome(outcome, baseRevision, clusterTimeMs);

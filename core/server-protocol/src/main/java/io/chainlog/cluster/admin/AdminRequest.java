@@ -278,8 +278,21 @@ public sealed interface AdminRequest {
    * log is fenced above the epochs that nodes know. Each node must poll or have been declared lost.
    *
    * @param trustedNodes the ids of nodes that look like those of a restored copy, but are not
+   * @param fromBackup whether the nodes' directories are older than the cluster that wrote them, so
+   *     that every log continues after a gap
    */
-  record AdoptNodeState(List<String> trustedNodes, boolean preview) implements AdminRequest {}
+  record AdoptNodeState(
+      List<String> trustedNodes,
+      boolean preview,
+      @SinceVersion(ClusterVersion.RELEASE_1_2) boolean fromBackup)
+      implements AdminRequest {
+    @JsonCreator
+    public AdoptNodeState {}
+
+    public AdoptNodeState(List<String> trustedNodes, boolean preview) {
+      this(trustedNodes, preview, /* fromBackup= */ false);
+    }
+  }
 
   /**
    * Replaces one member of the Raft group, or with an empty {@code oldId} adds one. The controller

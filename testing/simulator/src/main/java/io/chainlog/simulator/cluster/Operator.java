@@ -48,6 +48,7 @@ public final class Operator {
   private boolean hasRequestedTrim;
   private boolean hasCopyPolled;
   private boolean expectsDivergence;
+  private boolean expectsBackup;
   private long drainCount;
   private int clockTieStatusCount;
 
@@ -66,6 +67,11 @@ public final class Operator {
 
   public void expectDivergence() {
     expectsDivergence = true;
+  }
+
+  /** Tells it that the nodes of the next adoption run on restored directories. */
+  public void expectBackup() {
+    expectsBackup = true;
   }
 
   public void setCreatesTopic(boolean createsTopic) {
@@ -265,7 +271,7 @@ public final class Operator {
   /** No node of a copy runs during an adoption, so it trusts those that a refusal names. */
   private void requestAdoption(List<String> trustedNodeIds) {
     sendRequest(
-        new AdminRequest.AdoptNodeState(trustedNodeIds, false),
+        new AdminRequest.AdoptNodeState(trustedNodeIds, false, expectsBackup),
         response -> {
           cluster.getLoop().writeTrace(() -> "OPERATOR adoption " + response);
           if (trustedNodeIds.isEmpty() && response instanceof AdminResponse.Failure failure) {

@@ -121,6 +121,30 @@ class OffsetReuseScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void leavesAGapInTheAdoptionOfABackup() {
+    startChain(3);
+    runFor(2_000);
+    List<SimulatedNode> nodes = cluster.getNodes();
+    List<MemoryDirectory> backups =
+        nodes.stream().map(node -> node.getDirectory().copySyncedState()).toList();
+    appendEntries(5);
+    nodes.forEach(SimulatedNode::losePower);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).rollBackDisk(backups.get(index));
+    }
+    log.recordLostEnd(3);
+
+    operator.setAdoptsNodeState(true);
+    operator.expectBackup();
+    cluster.getConsensus().restoreLog(0);
+    nodes.forEach(SimulatedNode::startProcess);
+
+    assertThat(appendEntry(createRequestId()))
+        .isEqualTo(STEP + OffsetReservation.UNKNOWN_OFFSET_COUNT);
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void leavesNoGapInAnAdoptionThatGivesUpOneOfThreeDisks() {
     startChain(3);
     runFor(2_000);

@@ -73,6 +73,11 @@ public final class ControllerCommand {
               description =
                   "Nodes that the command takes for those of a restored copy, but that are not.")
           @Nullable List<String> trustedNodes,
+      @Option(
+              names = "--from-backup",
+              description =
+                  "The nodes run on restored directories. Every log continues after a gap.")
+          boolean isFromBackup,
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
@@ -80,7 +85,7 @@ public final class ControllerCommand {
     SilentNodeProbe.checkNodesStopped(connection, _ -> true);
     connection.sendChange(
         new AdminRequest.AdoptNodeState(
-            Objects.requireNonNullElse(trustedNodes, List.of()), change.isPreview()),
+            Objects.requireNonNullElse(trustedNodes, List.of()), change.isPreview(), isFromBackup),
         output);
   }
 

@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
  * @param endOffset where the compared range ends, exclusive; the first difference if there is one
  */
 record ReplicaComparison(
-    List<String> members, long startOffset, long endOffset, boolean identical) {
+    List<String> members, long startOffset, long endOffset, long entryCount, boolean identical) {
   private static final int ENTRIES_PER_READ = 16_384;
   private static final long PROGRESS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -59,25 +59,28 @@ record ReplicaComparison(
       int entryCount = copies.stream().mapToInt(List::size).min().orElseThrow();
       for (int index = 0; index < entryCount; index++, offset++) {
         if (!areIdentical(copies, index)) {
-          return new ReplicaComparison(members, startOffset, offset, false);
+          return new ReplicaComparison(
+              members, startOffset, offset, range.countEntries(startOffset, offset), false);
         }
       }
       if (entryCount == 0) {
-        return new ReplicaComparison(members, startOffset, offset, false);
+        return new ReplicaComparison(
+            members, startOffset, offset, range.countEntries(startOffset, offset), false);
       }
       if (System.nanoTime() - nextProgressNs > 0) {
         nextProgressNs += PROGRESS_INTERVAL_NS;
         printProgress(range, offset, System.nanoTime() - startNs);
       }
     }
-    return new ReplicaComparison(members, startOffset, offset, true);
+    return new ReplicaComparison(
+        members, startOffset, offset, range.countEntries(startOffset, offset), true);
   }
 
   String formatSummary() {
     String addresses = String.join(", ", members);
     return identical
         ? "%d entries from offset %d are identical on %s"
-            .formatted(endOffset - startOffset, startOffset, addresses)
+            .formatted(entryCount, startOffset, addresses)
         : "the replicas on %s differ at offset %d".formatted(addresses, endOffset);
   }
 

@@ -59,7 +59,7 @@ final class ReplicaComparisonTest {
 
       var comparison = ReplicaComparison.compareRange(client, log, range);
 
-      assertThat(comparison).isEqualTo(new ReplicaComparison(comparison.members(), 2, 3, true));
+      assertThat(comparison).isEqualTo(new ReplicaComparison(comparison.members(), 2, 3, 1, true));
     }
   }
 
