@@ -15,9 +15,12 @@ public record Permissions(
     List<String> topicPatterns,
     String clientIdPattern,
     List<String> groupPatterns) {
-  /** What every connection has when security is off. */
+  /**
+   * What every connection has when security is off, and a member's credential. Release 1.1.0 issues
+   * and expects exactly these actions; an admin of all topics may also archive.
+   */
   public static final Permissions UNRESTRICTED =
-      new Permissions(Set.of(Action.values()), List.of("*"), "*");
+      new Permissions(Set.of(Action.APPEND, Action.READ, Action.ADMIN), List.of("*"), "*");
 
   /** No action implies another. */
   public enum Action {
