@@ -33,7 +33,10 @@ public final class ControllerMain {
     NativeLibraries.warnIfUnavailable();
     ControllerServer server =
         ServerProcess.startUnlessSignalled(
-            () -> ControllerServer.startServer(config, instrumentation));
+            () -> {
+              ConversionGuard.checkController(config);
+              return ControllerServer.startServer(config, instrumentation);
+            });
     ServerProcess.runUntilSignal(server, server::awaitTermination);
   }
 }

@@ -28,7 +28,11 @@ public final class NodeMain {
     boolean warmsUp = !settings.isEnabled(CommonSettings.SKIP_WARM_UP);
     NativeLibraries.warnIfUnavailable();
     NodeServer server =
-        ServerProcess.startUnlessSignalled(() -> NodeServer.startServer(config, instrumentation));
+        ServerProcess.startUnlessSignalled(
+            () -> {
+              ConversionGuard.checkNode(config);
+              return NodeServer.startServer(config, instrumentation);
+            });
     if (warmsUp) {
       server.setWarmingUp(true);
       WarmUp.startNodeWarmUp(

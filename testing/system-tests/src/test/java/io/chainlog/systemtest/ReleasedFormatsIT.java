@@ -6,16 +6,25 @@ import static io.chainlog.systemtest.support.Clusters.readMetrics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.launcher.LocalCluster;
+import io.chainlog.launcher.Ports;
 import io.chainlog.systemtest.support.Cli;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -89,6 +98,58 @@ final class ReleasedFormatsIT {
       assertThat(cli.runCommand("read --topic checkpoints --log 0 --from 0 --count 1").getLines())
           .containsExactly("plain");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.0.0", "c7801336"})
+  void convertsNothingBesideAControllerOfAnEarlierRelease(String release) throws IOException {
+    unpackFixture(Path.of("src/test/fixtures", release + ".tar.gz"));
+    Map<Path, String> expectedContents = readStoredFiles();
+    int port = Ports.reserveRange(5);
+    try (var controller = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      Thread.startVirtualThread(
+          () -> answerFrames(controller, /* frameVersion= */ release.equals("1.0.0") ? 2 : 3));
+      Cli cli = Cli.createCli(directory);
+
+      cli.runCommand(
+              "node run --id node-0 --data-dir node-0/data --controllers 127.0.0.1:%d"
+                  .formatted(controller.getLocalPort()))
+          .assertExit("a release before 1.1.0");
+      cli.runCommand(
+              "controller run --id controller-0 --data-dir controller-0/data --peers controller-0=127.0.0.1:%d:%d,b=127.0.0.1:%d:%d,c=127.0.0.1:%d:%d"
+                  .formatted(
+                      port, port + 1, controller.getLocalPort(), port + 2, port + 3, port + 4))
+          .assertExit("a release before 1.1.0");
+    }
+    assertThat(readStoredFiles()).isEqualTo(expectedContents);
+  }
+
+  /** As those controllers do, it closes a connection whose frame has another version. */
+  private static void answerFrames(ServerSocket controller, int frameVersion) {
+    while (!controller.isClosed()) {
+      try (Socket socket = controller.accept()) {
+        var input = new DataInputStream(socket.getInputStream());
+        if (input.readNBytes(input.readInt())[0] == frameVersion) {
+          socket.getOutputStream().write(0);
+        }
+      } catch (IOException _) {
+        // The test has closed the socket.
+      }
+    }
+  }
+
+  private Map<Path, String> readStoredFiles() throws IOException {
+    var contents = new HashMap<Path, String>();
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        if (path.toString().contains("-0/data/")
+            && !path.endsWith("lock")
+            && !path.endsWith("direct-io-probe")) {
+          contents.put(path, Files.readString(path, StandardCharsets.ISO_8859_1));
+        }
+      }
+    }
+    return contents;
   }
 
   private void unpackFixture(Path fixture) throws IOException {

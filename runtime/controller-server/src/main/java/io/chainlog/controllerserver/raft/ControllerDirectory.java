@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ControllerDirectory implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ControllerDirectory.class);
-  private static final String IDENTITY_FILE = "identity";
+  static final String IDENTITY_FILE = "identity";
   private static final String RAFT_DIRECTORY = "raft";
   private static final String REFILL_MARKER = "refilling";
 

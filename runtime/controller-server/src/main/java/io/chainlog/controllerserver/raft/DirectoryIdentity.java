@@ -3,6 +3,7 @@ package io.chainlog.controllerserver.raft;
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +44,13 @@ public record DirectoryIdentity(String controllerId, long groupId, long restored
     return Optional.of(
         new DirectoryIdentity(
             fields.group(1), Long.parseLong(fields.group(2)), Long.parseLong(fields.group(3))));
+  }
+
+  /** Returns whether a release before 1.1.0 was the last to open the directory {@code root}. */
+  public static boolean needsConversion(Path root) throws IOException {
+    Path file = root.resolve(ControllerDirectory.IDENTITY_FILE);
+    Matcher line = DurableFiles.isPresent(file) ? matchLine(Files.readAllBytes(file)) : null;
+    return line != null && line.group(2).equals("1");
   }
 
   void writeIdentity(Path file) throws IOException {
