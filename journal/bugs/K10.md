@@ -1,5 +1,9 @@
 # K10: a retry is appended again after a rebuild or a lost range
 
+The checkpoint half is fixed; see [offset-reservations](../offset-reservations.md#checkpoints). The proof below still holds for a retried append.
+
+## Up to release 1.1.0
+
 - **Found by:** A model developer, and reproduced by a model tester.
 - **Symptom:** A retry of a trimmed entry was appended again after `node rebuild`. So is one of a lost range without ids.
 - **Cause:** The rebuild ignored `ids` files, whose index ids only the lost checkpoint mapped to logs.

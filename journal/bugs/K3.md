@@ -1,5 +1,11 @@
 # K3: Two old disks outvoted the intact member
 
+The reuse is fixed. A log that relies on one restarted disk waits (`CoverageRule.OneRestartedDisk`) for `log resume` or for the
+[gap](../offset-reservations.md) of `accept-data-loss`. The proof below still holds for the entries, and shows why the controllers cannot choose.
+The mutation is `trust-only-remaining-disk`.
+
+## Up to release 1.1.0
+
 - **Found by:** a model developer, and reproduced by a model tester.
 - **Symptom:** Two members restarted on old disks while the third was down. The log resumed without 50 acknowledged entries, and
   truncated the third member.

@@ -1,4 +1,15 @@
-# K8: consumers skip records after offsets are used again (partly open)
+# K8: consumers skip records after offsets are used again (one case open)
+
+Offsets are no longer used again; see [offset-reservations](../offset-reservations.md). The arguments below took the reuse for granted.
+
+- **Test:** `OffsetReuseScenarioTest`, `OffsetGapIT`, `BillingReaderTest.billsEveryEventOfARecreatedTopic`, and the two former expected failures of `KafkaIT`.
+- **Still open:** A survivor that missed later epochs keeps its entries above the commit offset that it knows. Take two runs. In one, such an entry was
+  acknowledged and the later chain kept it. In the other it never committed, and the later chain acknowledged another entry there. If every disk of that
+  chain is lost, the survivor's disk is equal in both. P1 requires the entry in the first run, and P3 forbids it in the second. The log keeps it, because
+  giving it up destroys what may be the last copy of an acknowledged entry, and the preview names the offsets. The controllers could narrow this by
+  recording the offset of each epoch's marker, but not close it: a chain can commit before its first report.
+
+## Up to release 1.1.0
 
 - **Found by:** Already recorded in the manual. A model tester added leads-13 and leads-18.
 - **Symptom:** Consumers skip records after offsets are used again.

@@ -19,13 +19,6 @@ public final class LostRangeMessage {
         + toOffset;
   }
 
-  public static String formatLostEnd(long fromOffset, long toOffset) {
-    return "an operator accepted the loss of all entries from offset "
-        + fromOffset
-        + " on, and the log continues after a gap: nextOffset="
-        + toOffset;
-  }
-
   /** Returns the offset at which a reader can continue. */
   public static long parseNextOffset(String message) {
     return parseOffset(NEXT_OFFSET, message);

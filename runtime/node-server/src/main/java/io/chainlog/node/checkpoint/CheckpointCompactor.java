@@ -8,6 +8,7 @@ import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.client.checkpoint.CheckpointCopier;
+import io.chainlog.client.checkpoint.CheckpointTopic;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminCondition;
@@ -123,6 +124,11 @@ public final class CheckpointCompactor implements AutoCloseable {
 
   private void compactLog(ChainlogClient client, LogName log) throws InterruptedException {
     LogRange range = awaitResult(client.getOffsetRange(log));
+    if (range.findEndOfLostIds() > 0) {
+      // A copy would make an outdated value look current.
+      throw new ChainlogException(
+          ErrorCode.OFFSET_LOST, CheckpointTopic.formatGapAdvice(log, range.findEndOfLostIds()));
+    }
     long endOffset = range.latestOffset();
     if (endOffset - Math.max(range.startOffset(), compactedOffsets.getOrDefault(log.index(), 0L))
         < 2 * copiedCounts.getOrDefault(log.index(), 0L) + MIN_OBSOLETE_COUNT) {

@@ -1,0 +1,72 @@
+# Never assign an offset twice
+
+## The problem
+
+Release 1.1.0 assigned offsets again after `accept-data-loss`, an adoption and the re-creation of a topic, and relied on readers to notice: by
+fingerprints in Java, by leader epochs in Kafka. A stored plain offset has neither. After a re-creation, `BillingGroupMember` billed 20 of 30 events
+without an error, and two tests of `KafkaIT` were expected failures ([K8](bugs/K8.md)).
+
+## An upper bound that survives the disks
+
+| Option | Assessment |
+| --- | --- |
+| Skip a constant above the recorded commit offset | No protocol, but safety would depend on a rate and on how late reports can be. |
+| A reservation for each log, 2^24 ahead, beside its commit offset | It changes every 23 minutes at 6,000 appends a second, so 64 logs would rewrite 300 catalogs every 22 s, or the catalog would lack it. A tombstone needs a copy. |
+| **One reservation for each topic, in steps of 10^9** | Chosen. It is a field of the topic's descriptor, so nodes, catalogs and tombstones have it with no further code. It rises every two days at that rate. |
+
+The controllers raise it when a log is within half a step. At 400,000 appends a second on one log that leaves 21 minutes, and a head stops after 3 s
+without the controllers anyway. These figures are computed; no run has reached a real step. One simulated seed in four uses steps of 32 to 1,024 instead.
+A decimal step shows at a glance that offset 1000000005 is the sixth after a jump.
+
+An adoption cannot know the last reservation, and 1.1.0 made none. Both cases skip 10^11, as an adoption skips epochs.
+
+## The gap
+
+The head appends ordinary gap batches after its marker, so replication, truncation and copies needed no new rule. The epoch becomes active only with the gap.
+Otherwise a consumer beyond the survivor's end would get `OFFSET_OUT_OF_RANGE` for a moment, and reset to the end. The gap's end is in the catalog, because
+the controllers can be lost between the acceptance and the first sync.
+
+A copied or rebuilt gap does not show whether it replaces entries, so its request ids would count as unknown, and a sole replica would wait for an operator.
+The table says which gaps replace none (`LogBounds.listSkippedRanges`).
+
+Every estimate that took offsets for entries was wrong by 10^9: the copy's remaining bytes and so its minimum rate, the pacing of reads, the append rate, lag and previews.
+
+## A deleted name
+
+| Option | Assessment |
+| --- | --- |
+| Reserve the name for ever | Simplest. But the manual re-creates `checkpoints`, and Kafka's tools and test suites delete and create topics under fixed names. |
+| Start at the old log's exact end | It needs a fence and a report from every log before the deletion, which fails when a topic is deleted because its disks are gone. |
+| Start above the reservation, and trim the prefix | The trim is asynchronous, so readers would see a start of 0 first, and a search by time would report trimmed entries. |
+| **Start above the reservation, and let reads treat it as the start offset** | Chosen. |
+
+The cost is that a program which reads from offset 0 with `read` gets `OFFSET_TRIMMED`, as under retention. Subscriptions from 0 and Kafka consumers continue at the start.
+The refusal carries a constant fingerprint, so a position of the deleted topic still gets `HISTORY_CHANGED`.
+
+## Readers
+
+Kafka consumers pass the gap of a lost end, as they passed a lost end before, and still stop at lost entries inside a log. The gateway sends an empty batch, as
+compaction leaves, so that an idle consumer commits the offset after the gap. It does so only at the end of the long poll, because a client that ignores the batch would otherwise spin.
+A native subscription promises not to skip, so the application must agree in `handleLostEnd`.
+
+## Adoption
+
+The catalog lists no chains, so any lost disk may have been a member. A gap for every log whenever one node is dead would stop all native readers. A log gets one only if
+the lost disks could have formed a chain, or if one restarted replica is all that has its last marker. A whole chain that still runs in its epoch needs none.
+Restored directories equal those after a power loss, so the operator says `--from-backup`.
+
+## Checkpoints
+
+A gap without request ids may have held a write to any register of its log. Every older value is therefore lost, and every absent one, or a group would reset to `latest`.
+The registry could tell a new register from a lost one, but usually it is lost in the same event. That state needs an end, or no new reader could ever start. Trimming
+to the gap's end is that end: older values stay lost, because their ids outlive the trim, and no new command or format was needed. Compaction waits until then, because its copies would make old values current.
+
+## What failed
+
+- The first version created a topic with an empty reservation, which the next decision raised. That delayed the first append, and shifted every simulated run.
+- `LastCopyIsKept` took a truncated, uncommitted gap for the last copy of a committed one (seed 760). Such a gap holds no data, so the check omits it.
+- The example's ledger compared `next - count` with its stored offset, which no batch after a jump satisfies.
+
+## What stays
+
+Fingerprints and leader epochs stay. A cluster before its finalization still assigns offsets again, stored logs have such histories, and restored disks can be started as if they were current.
