@@ -13,4 +13,5 @@
 - **Rerun:** Its script passed in one run, and in one with `--paused`.
 - **Cost:** After most controllers, or a sole one, have restarted, all logs wait for at least 1 s, and for every node that is down
   until `node declare-lost`. A failover and a rolling restart of three or more controllers do not wait.
+- **Since release 1.2.0:** only the logs with a member that is down wait; see [the design](../restart-with-dead-nodes.md).
 - **Remaining assumption:** no intact node is declared lost, and most controllers are not resumed from a snapshot of memory.
