@@ -141,7 +141,24 @@ public final class Simulation {
         changes.changeTopic();
         finishRun(new RecoveryCheck(cluster, operator), workload);
       }
+    } else if (loop.drawChance(0.12)) {
+      restartControllers(cluster, operator, workload);
     }
+  }
+
+  private static void restartControllers(
+      SimulatedCluster cluster, Operator operator, SimulatedWorkload workload) {
+    var check = new ControllerRestartCheck(cluster, operator);
+    if (!check.isApplicable()) {
+      return;
+    }
+    workload.startLoad();
+    if (cluster.getLoop().drawChance(0.5)) {
+      check.checkDeadNodesStopOnlyTheirLogs();
+    } else {
+      check.rollBackBehindMinority();
+    }
+    finishRun(new RecoveryCheck(cluster, operator), workload);
   }
 
   private static void finishRun(RecoveryCheck recovery, SimulatedWorkload workload) {
