@@ -68,6 +68,20 @@ class ArchiveControlTest {
   }
 
   @Test
+  void changesNoLogThatAnAbsentNodeMayHaveContinued() {
+    cluster.getMember(2).killProcess();
+    cluster.restartControllers(cluster.core.createSnapshot());
+    cluster.runFor(8000);
+
+    long historyId = getArchivedLog().historyId();
+    assertThat(cluster.getStatus().halt()).isEmpty();
+    assertThat(
+            cluster.sendAdmin(
+                new AdminRequest.ReportArchivedOffset(TOPIC, 0, historyId, 400, DIGEST, 0)))
+        .isInstanceOf(AdminResponse.Failure.class);
+  }
+
+  @Test
   void keepsProgressForTheSameUrlUnlessItIsReverified() {
     reportOffset(getArchivedLog().historyId(), 400);
     reportOffset(getArchivedLog().historyId(), 200);

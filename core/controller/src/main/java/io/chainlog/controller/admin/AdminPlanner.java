@@ -160,7 +160,8 @@ public final class AdminPlanner {
   }
 
   private AdminOutcome planArchiverRequest(AdminRequest.ArchiverRequest request) {
-    return ArchiveReports.planReport(request, state, viewLog(request.topic(), request.log()));
+    return ArchiveReports.planReport(
+        request, state, viewVerifiedLog(request.topic(), request.log()));
   }
 
   private AdminOutcome setCopyLimit(long bytesPerSecond) {
