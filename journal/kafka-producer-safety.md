@@ -24,12 +24,16 @@ Each cause has its own log interval, so that one refused producer hides no other
 The first idea was "ApiVersions version 2 or none, and Produce below 8". That also matches Java 2.0 to 2.3, kafka-python with an `api_version`, and Sarama.
 A Metadata version on the connection does not help, because a producer's connection may carry none. The batch's header does:
 
-| Client | Leader epoch | Max timestamp |
-| --- | --- | --- |
-| kafkajs | 0 | Set |
-| Java, kafka-python | -1 | Set |
-| Sarama (by its source; not run) | 0 | Unset |
-| librdkafka | 0 | Set, but it sends ApiVersions 0 or 3 on each connection |
+| Client | Leader epoch | Max timestamp | Other evidence |
+| --- | --- | --- | --- |
+| kafkajs | 0 | Set | |
+| Java | -1 | Set | |
+| kafka-python | 0 | Set | Each connection's correlation ids start at 1 |
+| Sarama (by its source; not run) | 0 | Unset | |
+| librdkafka | 0 | Set | ApiVersions 0 or 3 on each connection |
+
+I assumed that kafka-python writes -1, and a run with `api_version=(2, 1)` was refused. Its correlation ids tell it apart.
+kafkajs starts at 0, but keeps counting when it reconnects. A connection that it reopens after exactly one request therefore escapes the checks.
 
 ## acks=0
 
@@ -51,3 +55,5 @@ whose requests are the same as those of a consumer. So the only fix is to refuse
 [The first refusal of an equal record cannot be avoided](bugs/t19-1.md), but each one raised the epoch of all partitions and caused the next.
 Ending the producer with a fatal error was proposed; it reports the same failures sooner. Instead, a partition whose refusals have ended now waits for the rest of its backoff
 before it stores an equal record. All partitions then finish their refusals with nothing stored in between, and resume in one epoch.
+
+With confluent-kafka, equal records with one timestamp went to 8 partitions for 15 s, and one record was oversized (one run each). Release 1.1.0 failed 5,272 of 9,307, until the end. Now 202 of 8,952 fail, within 0.5 s.

@@ -142,7 +142,8 @@ final class KafkaIT {
   void selectsOnePartitionForAKeyHoweverTheTopicWasCreated() throws Exception {
     startCluster(createOptions(directory, 1, 4));
     Cli cli = Cli.createCli(cluster);
-    cli.runCommand("topic create tariffs --logs 4 --chain-length 1").assertSuccess();
+    cli.runCommand("topic create tariffs --logs 4 --chain-length 1 --min-chain-length 1")
+        .assertSuccess();
     try (Admin admin = Admin.create(settings)) {
       admin.createTopics(List.of(new NewTopic("scans", 4, (short) 1))).all().get();
     }

@@ -10,6 +10,7 @@ import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
@@ -35,23 +36,23 @@ final class KafkaPythonIT {
         .endsWith("third");
   }
 
+  /** It then sends no ApiVersions, and the same Produce version and batch header as kafkajs. */
+  @Test
+  void acceptsAProducerWithAFixedApiVersion() throws Exception {
+    try (LocalCluster cluster = startCluster()) {
+      Process producer = startProducer(cluster, "120000", "2.1");
+      try {
+        sendValue(producer, "first", "first: acknowledged");
+      } finally {
+        producer.destroyForcibly().waitFor();
+      }
+    }
+  }
+
   /** Sends a value before, during and after a pause of the node, and returns the stored values. */
   private List<String> sendDuringPause(int deliveryTimeoutMs) throws Exception {
-    try (LocalCluster cluster =
-        LocalCluster.startCluster(
-            Clusters.createOptions(directory, 1, 1)
-                .setControllerCount(1)
-                .setServesKafka(true)
-                .build())) {
-      Process producer =
-          new ProcessBuilder(
-                  System.getenv("KAFKA_PYTHON"),
-                  "src/test/kafka-python/producer.py",
-                  cluster.getKafkaBootstrap().getFirst(),
-                  String.valueOf(deliveryTimeoutMs))
-              .redirectErrorStream(true)
-              .redirectOutput(getOutputFile().toFile())
-              .start();
+    try (LocalCluster cluster = startCluster()) {
+      Process producer = startProducer(cluster, String.valueOf(deliveryTimeoutMs));
       try {
         sendValue(producer, "first", "first: ");
         cluster.getNodes().getFirst().pauseProcess();
@@ -63,6 +64,25 @@ final class KafkaPythonIT {
       }
       return Cli.createCli(cluster).runCommand("read --log 0").getLines();
     }
+  }
+
+  private LocalCluster startCluster() {
+    return LocalCluster.startCluster(
+        Clusters.createOptions(directory, 1, 1).setControllerCount(1).setServesKafka(true).build());
+  }
+
+  private Process startProducer(LocalCluster cluster, String... arguments) throws IOException {
+    var command =
+        new ArrayList<>(
+            List.of(
+                System.getenv("KAFKA_PYTHON"),
+                "src/test/kafka-python/producer.py",
+                cluster.getKafkaBootstrap().getFirst()));
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(getOutputFile().toFile())
+        .start();
   }
 
   private void sendValue(Process producer, String value, String expectedOutput) throws IOException {

@@ -4,14 +4,14 @@ import java.util.regex.Pattern;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /**
- * What a connection's client can do, as inferred from its ApiVersions request. Only this class
+ * What a connection's client can do, as inferred from its first requests. Only this class
  * identifies client libraries; handlers ask for a capability.
  */
 public final class ClientProfile {
   private static final int NO_REQUEST = -1;
 
-  /** kafkajs, kafka-python and Sarama send ApiVersions on at most their first connection. */
-  static final ClientProfile ANONYMOUS = new ClientProfile("", "", NO_REQUEST);
+  /** kafka-python counts from here on each connection, and kafkajs from 0. */
+  private static final int KAFKA_PYTHON_FIRST_CORRELATION_ID = 1;
 
   /** The highest versions that kafkajs has. */
   private static final int KAFKA_JS_API_VERSIONS_VERSION = 2;
@@ -26,12 +26,25 @@ public final class ClientProfile {
   private final String softwareName;
   private final String softwareVersion;
   private final int apiVersionsVersion;
+  private final boolean mayBeKafkaPython;
 
   /** {@code softwareName} and {@code softwareVersion} are empty before version 3 of the request. */
   ClientProfile(String softwareName, String softwareVersion, int apiVersionsVersion) {
     this.softwareName = softwareName;
     this.softwareVersion = softwareVersion;
     this.apiVersionsVersion = apiVersionsVersion;
+    this.mayBeKafkaPython = false;
+  }
+
+  /**
+   * Describes a connection that starts without ApiVersions. kafkajs, kafka-python and Sarama send
+   * that request on at most their first connection.
+   */
+  ClientProfile(int firstCorrelationId) {
+    this.softwareName = "";
+    this.softwareVersion = "";
+    this.apiVersionsVersion = NO_REQUEST;
+    this.mayBeKafkaPython = firstCorrelationId == KAFKA_PYTHON_FIRST_CORRELATION_ID;
   }
 
   /** Returns whether this can be the client's first connection. */
@@ -57,10 +70,11 @@ public final class ClientProfile {
   /**
    * Returns whether the client selects partitions and sequences again at each retry, as kafkajs
    * does. This leads to a refusal, so the batch must also have the header that kafkajs writes.
-   * Java's releases 2.0 to 2.3 and kafka-python send no leader epoch, and Sarama no max timestamp.
+   * Java's releases 2.0 to 2.3 send no leader epoch, and Sarama no max timestamp.
    */
   public boolean rebuildsRetries(short produceVersion, DefaultRecordBatch batch) {
     return mayBeKafkaJs()
+        && !mayBeKafkaPython
         && produceVersion <= KAFKA_JS_PRODUCE_VERSION
         && batch.partitionLeaderEpoch() == 0
         && batch.maxTimestamp() != DefaultRecordBatch.NO_TIMESTAMP;

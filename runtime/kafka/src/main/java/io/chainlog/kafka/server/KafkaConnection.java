@@ -286,6 +286,8 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
           .set(
               new ClientProfile(
                   versions.clientSoftwareName(), versions.clientSoftwareVersion(), version));
+    } else if (!channel.hasAttr(KafkaExchange.PROFILE)) {
+      channel.attr(KafkaExchange.PROFILE).set(new ClientProfile(request.header().correlationId()));
     }
     var exchange =
         new KafkaExchange(

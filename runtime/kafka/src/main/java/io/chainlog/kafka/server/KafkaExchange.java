@@ -120,7 +120,7 @@ public final class KafkaExchange {
   }
 
   public ClientProfile getProfile() {
-    return Objects.requireNonNullElse(channel.attr(PROFILE).get(), ClientProfile.ANONYMOUS);
+    return requireNonNull(channel.attr(PROFILE).get());
   }
 
   /** Returns the size to which a response should be limited now. */

@@ -28,19 +28,21 @@ class ClientProfileTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "first connection of kafkajs, 2, 7, 0, 5, true",
-    "later connection of kafkajs, -1, 7, 0, 5, true",
-    "Java 2.0, 2, 6, -1, 5, false",
-    "Java 2.3, 2, 7, -1, 5, false",
-    "kafka-python, -1, 8, -1, 5, false",
-    "kafka-python with an api_version, -1, 7, -1, 5, false",
-    "librdkafka 1.3, 0, 7, 0, 5, false",
-    "librdkafka 2, 3, 7, 0, 5, false",
-    "Sarama, -1, 7, 0, -1, false"
+    "first connection of kafkajs, 2, 0, 7, 0, 5, true",
+    "later connection of kafkajs, -1, 0, 7, 0, 5, true",
+    "reconnection of kafkajs, -1, 9, 7, 0, 5, true",
+    "Java 2.0, 2, 0, 6, -1, 5, false",
+    "Java 2.3, 2, 0, 7, -1, 5, false",
+    "kafka-python, -1, 1, 8, 0, 5, false",
+    "kafka-python with an api_version, -1, 1, 7, 0, 5, false",
+    "librdkafka 1.3, 0, 1, 7, 0, 5, false",
+    "librdkafka 2, 3, 1, 7, 0, 5, false",
+    "Sarama, -1, 0, 7, 0, -1, false"
   })
   void recognizesOnlyKafkaJsAsRebuildingItsRetries(
       String client,
       int apiVersionsVersion,
+      int firstCorrelationId,
       short produceVersion,
       int leaderEpoch,
       long maxTimestampMs,
@@ -50,9 +52,11 @@ class ClientProfileTest {
             MemoryRecords.withRecords(
                     0, Compression.NONE, leaderEpoch, new SimpleRecord(maxTimestampMs, new byte[1]))
                 .firstBatch();
+    ClientProfile profile =
+        apiVersionsVersion < 0
+            ? new ClientProfile(firstCorrelationId)
+            : new ClientProfile("", "", apiVersionsVersion);
 
-    assertThat(new ClientProfile("", "", apiVersionsVersion).rebuildsRetries(produceVersion, batch))
-        .as(client)
-        .isEqualTo(expected);
+    assertThat(profile.rebuildsRetries(produceVersion, batch)).as(client).isEqualTo(expected);
   }
 }
