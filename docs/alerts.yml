@@ -30,6 +30,9 @@ groups:
       - record: chainlog:cluster_warnings
         expr: max by (job) (chainlog_cluster_warnings)
           or max by (job) (last_over_time(chainlog_cluster_warnings[1m]))
+      - record: chainlog:cluster_site_down
+        expr: max by (job, site) (chainlog_cluster_site_down)
+          or max by (job, site) (last_over_time(chainlog_cluster_site_down[1m]))
       - record: chainlog:cluster_colocated_logs
         expr: max by (job) (chainlog_cluster_colocated_logs)
           or max by (job) (last_over_time(chainlog_cluster_colocated_logs[1m]))
@@ -50,6 +53,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.topic }}/{{ $labels.log }} commits nothing; `chainlog cluster status` gives the reason."
+      - alert: ChainlogSiteDown
+        expr: chainlog:cluster_site_down == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Most nodes of site {{ $labels.site }} are down; stop nothing in the other sites."
       - alert: ChainlogLastCopy
         expr: chainlog:log_complete_copies <= 1 and chainlog:log_chain_length > 1
         for: 1m

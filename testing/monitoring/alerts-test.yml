@@ -64,6 +64,8 @@ tests:
     input_series:
       - {series: 'chainlog_controller_leader{job="chainlog"}', values: 1+0x4 0+0x55}
       - {series: 'chainlog_cluster_halted{job="chainlog"}', values: 0+0x4 1+0x55}
+      - {series: 'chainlog_cluster_site_down{job="chainlog", site="east"}', values: 0+0x4 1+0x55}
+      - {series: 'chainlog_cluster_site_down{job="chainlog", site="west"}', values: 0+0x60}
       - {series: 'chainlog_node_disk_full{job="chainlog"}', values: 0+0x4 1+0x55}
       - {series: 'chainlog_replica_diverged{job="chainlog", topic="t", log="0"}', values: 0+0x4 1+0x55}
       - {series: 'chainlog_node_read_errors_total{job="chainlog"}', values: 0+0x4 1+0x55}
@@ -80,6 +82,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="ChainlogNoControllerLeader"}', value: 1}
           - {labels: '{alertname="ChainlogControllerHalted"}', value: 1}
+          - {labels: '{alertname="ChainlogSiteDown"}', value: 1}
           - {labels: '{alertname="ChainlogDiskFull"}', value: 1}
           - {labels: '{alertname="ChainlogReplicaDiverged"}', value: 1}
           - {labels: '{alertname="ChainlogDiskReadErrors"}', value: 1}

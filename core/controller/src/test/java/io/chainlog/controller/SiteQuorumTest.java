@@ -2,6 +2,7 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -149,6 +150,22 @@ class SiteQuorumTest extends SiteFixture {
     }
     assertThat(cluster.copiedBytes).isZero();
     assertThat(getMinSites()).isEqualTo(2);
+  }
+
+  @Test
+  void recordsLabelsWhenUpgradeIsFinalized() {
+    cluster = new ModelCluster(0, ClusterVersion.RELEASE_1_1);
+    List.of("a", "b", "c").forEach(this::addNode);
+    cluster.runFor(300);
+    cluster.createTopic(1);
+    assertThat(getMinSites()).isZero();
+    assertThat(cluster.getStatus().warnings())
+        .contains("site labels have no effect until chainlog cluster finalize-upgrade");
+
+    cluster.sendAdmin(new AdminRequest.FinalizeUpgrade(false));
+
+    cluster.waitUntil(1000, () -> getMinSites() == 2);
+    assertThat(cluster.getChanges()).isEmpty();
   }
 
   @Test

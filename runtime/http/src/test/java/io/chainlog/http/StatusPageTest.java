@@ -15,6 +15,7 @@ import io.chainlog.cluster.admin.LogStatus.Replica;
 import io.chainlog.cluster.admin.LogStatus.ReplicaState;
 import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.cluster.admin.SiteStatus;
 import io.chainlog.http.monitoring.StatusEndpoints;
 import io.chainlog.http.server.HttpListener;
 import io.chainlog.transport.ListenAddress;
@@ -45,6 +46,7 @@ class StatusPageTest {
 
   private static ChromeDriver browser;
 
+  private List<SiteStatus> sites = List.of();
   private volatile CompletableFuture<String> responseJson;
   private SecurityContext security;
   private HttpListener listener;
@@ -106,6 +108,19 @@ class StatusPageTest {
     assertThat(openPage("another history"))
         .contains("topics are unknown")
         .doesNotContain("no topic yet");
+  }
+
+  @Test
+  void showsSites() throws Exception {
+    sites =
+        List.of(
+            new SiteStatus("east", true, 3, 1, 0, 5000, 1000),
+            new SiteStatus(MARKUP, false, 3, 3, 2, 0, 0));
+    setStatus(List.of(), List.of());
+
+    openPage("east down: 1 / 3 nodes, 0 heads");
+
+    waitUntilShown(MARKUP + ": 3 / 3 nodes, 2 heads");
   }
 
   @Test
@@ -334,7 +349,7 @@ class StatusPageTest {
                 new ClusterStatus.Counters(0, 0, 0, 0, 0),
                 List.of(warnings),
                 List.of(),
-                List.of(),
+                sites,
                 ClusterVersion.LATEST)));
   }
 

@@ -236,12 +236,18 @@ function renderStatus(status) {
   renderLogs(status);
   renderChanges("failures", status.changes.filter((change) => FAILURE_KINDS.includes(change.kind)));
   renderChanges("changes", status.changes.filter((change) => !FAILURE_KINDS.includes(change.kind)));
+  renderChildren("sites",
+    ...status.sites.map((site) =>
+      createBadge(
+        `${site.name}${site.down ? " down" : ""}: ${site.up_node_count} / ${site.node_count} nodes, ${site.head_count} heads`,
+        site.down ? "DOWN" : "")));
+  getElement("site-section").hidden = status.sites.length === 0;
   renderChildren("nodes",
     ...nodes
       .toSorted((first, second) => Number(first.state === "UP") - Number(second.state === "UP"))
       .map((node) =>
         Object.assign(createNodeBadge(node.id, node.disk_full ? "DISK FULL" : node.state), {
-          title: `${node.address}, ${node.replica_count} replicas, ${formatBytes(node.free_disk_bytes)} free`,
+          title: `${node.site ? `${node.site}, ` : ""}${node.address}, ${node.replica_count} replicas, ${formatBytes(node.free_disk_bytes)} free`,
         })));
   renderChildren("controllers",
     ...status.controllers.map(({ id, leader, up }) =>

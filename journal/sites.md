@@ -1,0 +1,55 @@
+# Surviving the loss of a site
+
+## Problem
+
+In 1.1.0 racks were a preference. In a trial with `rack` as the zone, 3,027 appends were acknowledged within one zone, and in two
+runs the loss of that zone lost 873 and 1,880. In the planners' model (300 nodes, 64 logs of 2 TB), an outage of 320 s copied 32 TB.
+
+## The commit rule
+
+`ChainView.isQuorum` is the only test of whether members may commit. It is a filter: as a cost in the ranking, the site
+would lose to slowness and avoidance.
+
+A prototype accepted a learner only if it alone completed the quorum. That cannot fill two vacancies, and its recovery took the
+first reporters, which may share a site. `Vacancies` reserves one position for each missing site, and serves recruiting, admission and recovery.
+
+Three existing rules needed the site too:
+
+- A former member that saves copying must be able to replace the member that copies. Otherwise it joins, a complete member of its
+  own site becomes surplus, and that one joins again.
+- A ready learner in the head's own site does not show that the head reaches another site.
+- Deletion is confirmed on the node, because an order can be late, so the node counts sites as well.
+
+## How existing topics get the default
+
+| Option | Why not, or why |
+| --- | --- |
+| Set `min_sites` when the third label arrives | A log in one site would commit there while its topic shows 2, or stop. |
+| Require of each epoch the span of the previous one | No new state, but a node that returns empty under another label lowers the requirement unnoticed. |
+| A value for each log | Exact, but lost in an adoption. |
+| **Raise it once every log of the topic spans two sites** | The invariant has no exception. A move's target joins before it copies, so the wait is short. One log without a target delays its topic, and status says so. |
+
+A missing label moves no replica, or a rolling restart with labels would move everything to the first labelled node.
+The label travels beside the descriptor in a poll: a new process does not know the cluster version, and the first topic needs the labels.
+
+## Outages
+
+Site state is the leader's memory. Deriving the return from the nodes' uptimes needs no state, but after every leader change each site
+would look newly returned, and the repair of a single node would wait 5 minutes.
+
+Planned copies into a site are limited by count, not by a shared byte rate, which would need a new order to the nodes.
+
+`controller add` exists because a running group of five could not otherwise become nine.
+
+## Measured
+
+The real planners on `ModelCluster`, with 300 nodes and 64 logs of 2 TB, one deterministic run each. The model appends nothing during the outage.
+
+| Case | 1.1.0 | Now |
+| --- | --- | --- |
+| A site returns after 320 s | 32 TB copied, and no head returns | Nothing copied. After 95 s all chains span three sites, with 22, 21 and 21 heads |
+| During the outage, each site's only member pauses for 400 ms | 57 logs run in one site | None. But the 19 logs without a standby each recruit a spare, which copies the whole log |
+
+`sites.json`, one run, with 12 servers and the load on four cores of a busy machine and one shared disk: 300,211 appends, no violation.
+The worst appends were 2,015 ms (site killed with the leader), 590 ms (cut off), 602 ms (emptied) and 1,401 ms (cut off with the leader).
+The phase without faults had 1,860 ms, so these figures do not decide the target of 1 s. No run had a delay between sites.
