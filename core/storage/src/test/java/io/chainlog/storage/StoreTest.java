@@ -315,10 +315,10 @@ final class StoreTest {
     var writer =
         new MirroredFileWriter(
             fixture.disk, StoreFile.createIdentity(storageId, StoreFile.Kind.CHECKPOINT, 99));
-    writer.beginItem(Integer.BYTES).putInt(4);
+    writer.beginItem(Integer.BYTES).putInt(5);
     writer.finishFile();
 
-    assertThatThrownBy(fixture::restartProcess).hasMessageContaining("formatVersion=4");
+    assertThatThrownBy(fixture::restartProcess).hasMessageContaining("formatVersion=5");
   }
 
   private long findSizeBoundary(long byteCount) {
