@@ -123,16 +123,18 @@ public final class CheckpointCopier {
 
   /** Copies the stored bytes, because not every stored header can be encoded again. */
   private CompletableFuture<Boolean> copyIfCurrent(LogEntry value) {
-    if (RegisterDeletion.isTombstone(value)) {
-      return topic
-          .finishDeletion(log, value.getClientId(), value.getRequestId())
-          .thenApply(unused -> false);
-    }
     return client
         .getHighestRequestId(log, value.getClientId())
         .thenCompose(
             highestId -> {
-              if (highestId > value.getRequestId()) {
+              // A reset after a data loss may have continued the block of a tombstone.
+              if (RegisterDeletion.isTombstone(value)
+                  && (highestId == value.getRequestId() || RegisterDeletion.isEndId(highestId))) {
+                return topic
+                    .finishDeletion(log, value.getClientId(), highestId)
+                    .thenApply(unused -> false);
+              }
+              if (highestId > value.getRequestId() || RegisterDeletion.isTombstone(value)) {
                 return CompletableFuture.completedFuture(false);
               }
               byte[] copy = value.copyEncodedEntry();

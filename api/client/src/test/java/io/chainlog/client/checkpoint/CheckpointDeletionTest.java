@@ -110,6 +110,19 @@ class CheckpointDeletionTest {
   }
 
   @Test
+  void keepsAResetThatFollowsTheTombstoneOfAnInterruptedDeletion() throws Exception {
+    String clientId = "deleted:parcels:0:0";
+    var log = new LogName(TOPIC, CheckpointTopic.selectLogIndex(clientId, logCount));
+    long offset =
+        client.appendGroup(log, 0, RegisterDeletion.encodeTombstone(log, clientId, 1)).get();
+    assertThat(topic.writeRegister(clientId, 2, "3".getBytes(UTF_8), List.of()).get()).isTrue();
+
+    new CheckpointCopier(client, log).copyCurrentValues(0, offset + 1).get();
+
+    assertThat(operatorStore.loadOffset("deleted", LOG).get()).hasValue(3);
+  }
+
+  @Test
   void deletesALostValue() throws Exception {
     int logIndex = CheckpointTopic.selectLogIndex("deleted:parcels:0:0", logCount);
     server.changeCluster(
