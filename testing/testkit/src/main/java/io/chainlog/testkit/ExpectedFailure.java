@@ -7,16 +7,17 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks the test of an open bug. It runs, and is reported as skipped if an assertion fails with
- * {@link #message}. It fails for any other failure, and if it passes.
+ * Marks the test of an open bug. It runs, and is reported as skipped if the one assertion fails
+ * that {@link #message} names. It fails for any other failure, such as a broken promise, and if it
+ * passes.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-  /** The bug's id in the README's known issues. */
+  /** The bug's id among the known issues. */
   String bug();
 
-  /** A part of the message of the assertion that shows the bug. */
+  /** The start of the description, given with {@code as}, of the assertion that shows the bug. */
   String message();
 }

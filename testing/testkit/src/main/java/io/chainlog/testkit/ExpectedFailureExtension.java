@@ -21,13 +21,20 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
     try {
       invocation.proceed();
     } catch (AssertionError e) {
-      if (String.valueOf(e.getMessage()).contains(expected.message())) {
+      if (isNamedAssertion(e, expected.message())) {
         throw new TestAbortedException("bug=" + expected.bug() + " is open", e);
       }
       throw e;
     }
     throw new AssertionError(
         "the test of bug=" + expected.bug() + " passes; remove its @ExpectedFailure");
+  }
+
+  /** AssertJ puts the description first. A cause or a suppressed error is a second failure. */
+  static boolean isNamedAssertion(AssertionError failure, String description) {
+    return String.valueOf(failure.getMessage()).startsWith("[" + description)
+        && failure.getCause() == null
+        && failure.getSuppressed().length == 0;
   }
 
   @Override

@@ -103,7 +103,7 @@ class SlowDownloadTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "t32-2", message = "timed out after 10000 ms")
+  @ExpectedFailure(bug = "t32-2", message = "subscription behind a position check")
   void startsSubscriptionsWhosePositionChecksShareSlowLink() {
     crashOtherMembers(TAIL);
     network.entriesDownloadNanos = SECONDS.toNanos(15);
@@ -112,7 +112,7 @@ class SlowDownloadTest {
     startSubscription(StartPosition.beforeEnd(0));
     network.scheduler.advanceMillis(120_000);
 
-    assertThat(firstEntry).isNotCompletedExceptionally();
+    assertThat(firstEntry).as("subscription behind a position check").isNotCompletedExceptionally();
   }
 
   private void crashOtherMembers(String address) {
