@@ -324,6 +324,20 @@ final class KafkaIT {
   }
 
   @Test
+  void searchesByTimePastTheGapOfADataLoss() throws Exception {
+    produceAroundBackup();
+    OffsetSpec time = OffsetSpec.forTimestamp(System.currentTimeMillis());
+    loseLastRecord();
+    long offset = produceRecord(Map.of(), "first");
+
+    try (Admin admin = Admin.create(settings)) {
+      assertThat(
+              admin.listOffsets(Map.of(PARTITION, time)).partitionResult(PARTITION).get().offset())
+          .isEqualTo(offset);
+    }
+  }
+
+  @Test
   void servesTheAddedPartitionsOfARecreatedTopic() throws Exception {
     startCluster(createOptions(directory, 1, 1));
     produceRecord(Map.of(), "old");

@@ -372,21 +372,26 @@ final class KafkaProtocolIT {
     // As in librdkafka, each failure raises the epoch of all partitions.
     Callable<Boolean> round =
         () -> {
+          int firstEpoch = epoch.get();
           int storedCount = 0;
-          for (int partition : List.of(0, 0, 1, 1)) {
-            ProduceRequestData request = createRequest(epoch.get(), sequences[partition], "ping");
-            request.topicData().iterator().next().partitionData().getFirst().setIndex(partition);
-            Errors error = Errors.forCode(sendBatch(request).errorCode());
+          for (int partition = 0; partition < sequences.length; partition++) {
+            Errors error;
+            do {
+              ProduceRequestData request = createRequest(epoch.get(), sequences[partition], "ping");
+              request.topicData().iterator().next().partitionData().getFirst().setIndex(partition);
+              error = Errors.forCode(sendBatch(request).errorCode());
+              if (error == Errors.UNKNOWN_SERVER_ERROR) {
+                refusalCount.incrementAndGet();
+                epoch.incrementAndGet();
+                Arrays.fill(sequences, 0);
+              }
+            } while (error == Errors.UNKNOWN_SERVER_ERROR);
             if (error == Errors.NONE) {
               sequences[partition]++;
               storedCount++;
-            } else if (error == Errors.UNKNOWN_SERVER_ERROR) {
-              refusalCount.incrementAndGet();
-              epoch.incrementAndGet();
-              Arrays.fill(sequences, 0);
             }
           }
-          return storedCount == 4;
+          return storedCount == sequences.length && epoch.get() == firstEpoch;
         };
     Clusters.createWait("a round without a failure").until(round);
 

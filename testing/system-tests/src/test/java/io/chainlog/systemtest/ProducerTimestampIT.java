@@ -177,6 +177,19 @@ final class ProducerTimestampIT {
   }
 
   @Test
+  void findsTheFirstRecordOfARecreatedTopic() throws Exception {
+    LogName log = createLog("recreated", Map.of());
+    produceRecord(log, 1000);
+    admin.deleteTopics(List.of(log.topic())).all().get();
+    createLog(log.topic(), Map.of());
+    assertThat(findOffset(log, 0)).isEqualTo(-1);
+
+    long offset = client.append(createEntry(log, 1000)).join().getOffsetOrThrow();
+
+    assertThat(findOffset(log, 0)).isEqualTo(offset);
+  }
+
+  @Test
   void endsALongSearchBeforeTheRecord() throws Exception {
     LogName log = createLog("backfill", Map.of());
     for (int index = 0; index < 40; index++) {

@@ -6,6 +6,8 @@ import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LostEndMessage;
+import io.chainlog.protocol.LostRangeMessage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -77,6 +79,12 @@ final class TimeSearch {
             failure -> {
               if (ChainlogException.findErrorCode(failure) != ErrorCode.OFFSET_LOST) {
                 return CompletableFuture.failedFuture(failure);
+              }
+              String message = String.valueOf(failure.getMessage());
+              if (LostEndMessage.isLostEnd(message)) {
+                // A fetch passes such a gap too.
+                return scanRecords(
+                    LostRangeMessage.parseNextOffset(message), appendOffset, readCount);
               }
               // Lost records may be as late as the time, so the consumer's fetch must report them.
               return offset < appendOffset
