@@ -70,6 +70,7 @@
             <chainlog.server.classpath>${installation}/lib/*</chainlog.server.classpath>
             <chainlog.aot.cache>${installation}/classes.aot</chainlog.aot.cache>
             <chainlog.tarball>${distribution.output}/chainlog-${project.version}.tar.gz</chainlog.tarball>
+            <chainlog.maven.mode>offline=${settings.offline}</chainlog.maven.mode>
             <chainlog.log.level>WARN</chainlog.log.level>
             <junit.jupiter.execution.timeout.default>5m</junit.jupiter.execution.timeout.default>
             <junit.jupiter.tempdir.cleanup.mode.default>ON_SUCCESS</junit.jupiter.tempdir.cleanup.mode.default>

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -36,6 +37,8 @@ public final class KafkaLoad implements AutoCloseable {
 
   private final LocalCluster cluster;
   private final String topic;
+  private final Map<String, Object> connectionSettings;
+  private final Duration sendInterval;
   private final Map<Location, String> acknowledged = new ConcurrentHashMap<>();
   private final Map<Location, String> consumed = new ConcurrentHashMap<>();
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
@@ -45,6 +48,18 @@ public final class KafkaLoad implements AutoCloseable {
   private volatile boolean isConsuming = true;
 
   public KafkaLoad(LocalCluster cluster, String topic) {
+    this(cluster, topic, Map.of(), Duration.ZERO);
+  }
+
+  /** Each producer waits for {@code sendInterval} between records. */
+  public KafkaLoad(
+      LocalCluster cluster,
+      String topic,
+      Map<String, String> securitySettings,
+      Duration sendInterval) {
+    this.sendInterval = sendInterval;
+    connectionSettings = new HashMap<>(securitySettings);
+    connectionSettings.put("bootstrap.servers", cluster.getKafkaBootstrap());
     this.cluster = cluster;
     this.topic = topic;
     Thread.Builder threads =
@@ -60,7 +75,11 @@ public final class KafkaLoad implements AutoCloseable {
 
   /** Waits until the group has consumed records that were sent after this call. */
   public void waitForProgress() {
-    int expectedCount = acknowledged.size() + PROGRESS_RECORD_COUNT;
+    waitForProgress(PROGRESS_RECORD_COUNT);
+  }
+
+  public void waitForProgress(int recordCount) {
+    int expectedCount = acknowledged.size() + recordCount;
     createWait("progress of the Kafka clients")
         .until(() -> consumed.size() >= expectedCount || !failures.isEmpty());
     assertThat(failures).isEmpty();
@@ -115,12 +134,10 @@ public final class KafkaLoad implements AutoCloseable {
   private void produceRecords(String producerName) {
     var window = new Semaphore(MAX_PENDING_COUNT);
     try (var producer =
-        new KafkaProducer<>(
-            Map.of("bootstrap.servers", cluster.getKafkaBootstrap()),
-            new StringSerializer(),
-            new StringSerializer())) {
+        new KafkaProducer<>(connectionSettings, new StringSerializer(), new StringSerializer())) {
       for (long sequence = 0; isProducing; sequence++) {
         String value = producerName + ":" + sequence;
+        LockSupport.parkNanos(sendInterval.toNanos());
         window.acquireUninterruptibly();
         var _ =
             producer.send(
@@ -140,14 +157,8 @@ public final class KafkaLoad implements AutoCloseable {
   }
 
   private void consumeRecords() {
-    Map<String, Object> settings =
-        Map.of(
-            "bootstrap.servers",
-            cluster.getKafkaBootstrap(),
-            "group.id",
-            GROUP,
-            "auto.offset.reset",
-            "earliest");
+    var settings = new HashMap<>(connectionSettings);
+    settings.putAll(Map.of("group.id", GROUP, "auto.offset.reset", "earliest"));
     try (var consumer =
         new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
       consumer.subscribe(List.of(topic));

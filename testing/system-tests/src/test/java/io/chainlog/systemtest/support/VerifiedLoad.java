@@ -53,8 +53,12 @@ public final class VerifiedLoad implements AutoCloseable {
   private final Queue<Event> delivered = new ConcurrentLinkedQueue<>();
   private final Queue<String> failures = new ConcurrentLinkedQueue<>();
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A round that throws fails every later wait.
   public VerifiedLoad(LocalCluster cluster) {
+    this(cluster, ROUND_INTERVAL_MS);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A round that throws fails every later wait.
+  public VerifiedLoad(LocalCluster cluster, int roundIntervalMs) {
     this.cluster = cluster;
     runtime =
         ClientRuntime.start(
@@ -68,7 +72,7 @@ public final class VerifiedLoad implements AutoCloseable {
             .mapToObj(index -> runtime.createClient("scanner-" + index))
             .toList();
     runtime.createClient("reader").subscribe(LOG, StartPosition.atOffset(0), new Recorder());
-    timer.scheduleAtFixedRate(this::appendRound, 0, ROUND_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    timer.scheduleAtFixedRate(this::appendRound, 0, roundIntervalMs, TimeUnit.MILLISECONDS);
   }
 
   /** Waits until everything submitted before this call, and some more, is acknowledged. */
