@@ -1,6 +1,8 @@
 package io.chainlog.simulator;
 
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.simulator.archive.ArchiveWorkload;
 import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.CostModel;
@@ -35,6 +37,9 @@ public final class Simulation {
   /** The topic has an archive in the seeds that are multiples of this. */
   private static final int ARCHIVE_SEED_PERIOD = 8;
 
+  /** Multiples of this start at the previous cluster version, unless they have an archive. */
+  private static final int UPGRADE_SEED_PERIOD = 7;
+
   private Simulation() {}
 
   /** Runs {@code seed}, and writes a line for each message and fault to {@code traceOutput}. */
@@ -42,6 +47,9 @@ public final class Simulation {
     var loop = new EventLoop(seed, traceOutput);
     var cluster = new SimulatedCluster(loop, ClusterShape.drawShape(loop));
     loop.writeTrace(() -> "seed=" + seed + " " + cluster.getShape());
+    if (seed % UPGRADE_SEED_PERIOD == 0 && seed % ARCHIVE_SEED_PERIOD != 0) {
+      cluster.getVersions().setInitialVersion(ClusterVersion.OLDEST);
+    }
     if (seed % 4 == 3) {
       // With steps of 32 to 1,024 offsets, heads wait for reservations.
       cluster.setReservationStep(32L << (seed / 4 % 6));
@@ -102,6 +110,11 @@ public final class Simulation {
     var faults = new FaultInjector(cluster, operator, workload.getMachines());
     workload.startLoad();
     loop.runFor(EventLoop.convertMillis(loop.getRandom().nextInt(400)));
+    if (cluster.getVersions().getInitialVersion() < ClusterVersion.LATEST) {
+      loop.schedule(
+          EventLoop.convertMillis(loop.drawLogUniform(100, 30_000)),
+          () -> finalizeUpgrade(loop, operator));
+    }
     runFaultPhase(loop, faults);
     if (loop.drawChance(0.1)) {
       restoreControllers(cluster, operator, cluster.getConsensus()::restoreLog);
@@ -149,7 +162,8 @@ public final class Simulation {
   private static void restartControllers(
       SimulatedCluster cluster, Operator operator, SimulatedWorkload workload) {
     var check = new ControllerRestartCheck(cluster, operator);
-    if (!check.isApplicable()) {
+    if (!check.isApplicable()
+        || cluster.getVersions().getCommittedVersion() < ClusterVersion.LATEST) {
       return;
     }
     workload.startLoad();
@@ -159,6 +173,12 @@ public final class Simulation {
       check.rollBackBehindMinority();
     }
     finishRun(new RecoveryCheck(cluster, operator), workload);
+  }
+
+  /** Repeats the request for the whole run, because a restore can lose its effect. */
+  private static void finalizeUpgrade(EventLoop loop, Operator operator) {
+    operator.sendRequest(new AdminRequest.FinalizeUpgrade(false), _ -> {});
+    loop.schedule(EventLoop.convertMillis(300), () -> finalizeUpgrade(loop, operator));
   }
 
   private static void finishRun(RecoveryCheck recovery, SimulatedWorkload workload) {

@@ -154,6 +154,7 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
 
   @Override
   public void sendToPeer(NodeDescriptor target, PeerMessage message) {
+    cluster.getVersions().checkMessage(message);
     if (message instanceof PeerMessage.Replicate replicate) {
       cluster.getChecker().recordReplicatedBatch(message.logId(), replicate.batch());
     } else if (message instanceof PeerMessage.ClientPageReply reply

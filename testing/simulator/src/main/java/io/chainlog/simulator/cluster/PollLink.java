@@ -37,11 +37,17 @@ final class PollLink implements PollConnection {
   }
 
   void sendPoll(Poll poll) {
+    cluster.getVersions().checkMessage(poll);
+    cluster.getVersions().checkStore(node.getStore());
     polls.sendUnreliably(poll, () -> deliverPoll(poll));
   }
 
   @Override
   public void sendReply(PollReply reply) {
+    if (acceptor != null) {
+      cluster.getVersions().recordCommit(acceptor.core().getClusterVersion());
+    }
+    cluster.getVersions().checkMessage(reply);
     if (reply instanceof PollReply.Accepted accepted && accepted.update() != null) {
       cluster.recordTableUpdate(accepted.update());
     }

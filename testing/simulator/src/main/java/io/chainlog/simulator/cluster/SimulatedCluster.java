@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The machines of one cluster, and the chain table as the controllers have published it. */
 public final class SimulatedCluster {
+  private final FormatsMatchClusterVersion versions = new FormatsMatchClusterVersion();
   private static final String PORT_SUFFIX = ":7000";
 
   static final String CONTROLLER_PREFIX = "controller";
@@ -170,6 +171,10 @@ public final class SimulatedCluster {
 
   Poll filterPoll(Poll poll) {
     return pollFilter.apply(poll);
+  }
+
+  public FormatsMatchClusterVersion getVersions() {
+    return versions;
   }
 
   public EventLoop getLoop() {

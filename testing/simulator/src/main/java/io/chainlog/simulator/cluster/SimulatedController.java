@@ -104,6 +104,11 @@ public final class SimulatedController implements ControllerEnvironment {
   }
 
   @Override
+  public int getInitialClusterVersion() {
+    return cluster.getVersions().getInitialVersion();
+  }
+
+  @Override
   public long getRestoreId() {
     return consensus.getRestoreId();
   }
@@ -213,7 +218,11 @@ public final class SimulatedController implements ControllerEnvironment {
     }
     while (appliedCount < consensus.getCommandCount()) {
       byte[] command = consensus.getCommand(appliedCount++);
-      runOnCore(core -> core.applyCommand(command));
+      runOnCore(
+          core -> {
+            core.applyCommand(command);
+            cluster.getVersions().recordCommit(core.getClusterVersion());
+          });
     }
     if (cluster.getLoop().drawChance(SNAPSHOT_PROBABILITY)) {
       runOnCore(core -> consensus.saveSnapshot(appliedCount, core.createSnapshot()));
