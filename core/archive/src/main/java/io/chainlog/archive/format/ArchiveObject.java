@@ -31,7 +31,7 @@ public final class ArchiveObject {
   private static final int MAX_FOOTER_BYTES = 16 << 20;
 
   /** One request reads adjacent sections up to this raw size. */
-  private static final int MAX_RUN_BYTES = 4 << 20;
+  private static final int MAX_RUN_BYTES = 2 << 20;
 
   private final ObjectStore store;
   private final ObjectName name;

@@ -37,6 +37,13 @@ final class FieldWriter {
     return buffer.position();
   }
 
+  /** Returns the content, which the next write overwrites, and empties the buffer. */
+  ByteBuffer takeView() {
+    ByteBuffer view = buffer.duplicate().flip();
+    buffer.clear();
+    return view;
+  }
+
   /** Returns the content, and empties the buffer. */
   byte[] takeBytes() {
     byte[] bytes = Arrays.copyOf(buffer.array(), buffer.position());

@@ -3,7 +3,9 @@ package io.chainlog.archive.format;
 import com.github.luben.zstd.Zstd;
 import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.RecordBatch;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Compresses and indexes consecutive batches and gaps into one object, in memory. */
@@ -22,6 +24,7 @@ public final class ObjectBuilder {
   private final List<EntryBlock> blocks = new ArrayList<>();
   private final FieldWriter openBlock = new FieldWriter();
   private final ObjectIndexer indexer = new ObjectIndexer();
+  private byte[] compressed = new byte[0];
   private long storedBytes;
   private long endOffset;
   private long lastTimestampMs;
@@ -85,14 +88,14 @@ public final class ObjectBuilder {
     closeBlock();
     var keyPages = new ArrayList<ObjectSection>();
     for (byte[] page : indexer.keys.encodePages(indexer.keys.getPageCount())) {
-      keyPages.add(addSection(page));
+      keyPages.add(addSection(ByteBuffer.wrap(page)));
     }
     var requestIdPages = new ArrayList<ObjectFooter.RequestIdPage>();
     indexer.requestIds.encodePages(
         page ->
             requestIdPages.add(
                 new ObjectFooter.RequestIdPage(
-                    page.clientId(), page.requestId(), addSection(page.bytes()))));
+                    page.clientId(), page.requestId(), addSection(ByteBuffer.wrap(page.bytes())))));
     byte[] footer =
         new ObjectFooter(
                 name.log().topicId(),
@@ -117,17 +120,25 @@ public final class ObjectBuilder {
       long firstOffset = blocks.isEmpty() ? name.firstOffset() : blocks.getLast().endOffset();
       blocks.add(
           new EntryBlock(
-              firstOffset, endOffset, lastTimestampMs, addSection(openBlock.takeBytes())));
+              firstOffset, endOffset, lastTimestampMs, addSection(openBlock.takeView())));
     }
   }
 
-  private ObjectSection addSection(byte[] raw) {
-    byte[] stored = Zstd.compress(raw, COMPRESSION_LEVEL);
+  @SuppressWarnings("ByteBufferBackingArray") // Each view starts at index 0 of its array.
+  private ObjectSection addSection(ByteBuffer raw) {
+    int maxBytes = (int) Zstd.compressBound(raw.limit());
+    if (compressed.length < maxBytes) {
+      compressed = new byte[maxBytes + maxBytes / 4];
+    }
+    long byteCount =
+        Zstd.compressByteArray(
+            compressed, 0, maxBytes, raw.array(), 0, raw.limit(), COMPRESSION_LEVEL);
+    byte[] stored = Arrays.copyOf(compressed, (int) byteCount);
     var section =
         new ObjectSection(
             storedBytes,
             stored.length,
-            raw.length,
+            raw.limit(),
             Digests.computeDigest(stored, 0, stored.length));
     parts.add(stored);
     storedBytes += stored.length;

@@ -35,10 +35,10 @@ import java.util.List;
  */
 public final class LogUploader {
   /** The memory that one upload needs, apart from the subscription's buffers. */
-  public static final int DEFAULT_OBJECT_BYTES = 32 << 20;
+  public static final int DEFAULT_OBJECT_BYTES = 16 << 20;
 
   /** A log with a large backlog then lets the others have a turn. */
-  private static final int MAX_OBJECTS_PER_JOB = 32;
+  private static final int MAX_OBJECTS_PER_JOB = 64;
 
   private final ClusterConnection cluster;
   private final ObjectStore store;
