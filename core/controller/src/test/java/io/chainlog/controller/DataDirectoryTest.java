@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
-import io.chainlog.testkit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that start on a copy of their directory, or on an empty one. */
@@ -36,6 +35,12 @@ class DataDirectoryTest {
   private static void declareLost(ModelCluster cluster, ModelNode node) {
     assertThat(cluster.sendAdmin(new AdminRequest.DeclareNodeLost(node.id, false)))
         .isInstanceOf(AdminResponse.Result.class);
+  }
+
+  private static void resumeWaitingLog(ModelCluster cluster) {
+    cluster.waitUntil(10_000, () -> cluster.getLog().resolution().contains("log resume"));
+    cluster.sendAdmin(new AdminRequest.ResumeLog(ModelCluster.TOPIC, 0, false));
+    cluster.waitUntilWhole(5000);
   }
 
   @Test
@@ -73,17 +78,19 @@ class DataDirectoryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "t1-1", message = "the table version of the copy")
-  void refusesCopyOfSoleMemberThatAdvertisesSameAddress() {
+  void startsNoEpochOnCopyOfSoleMemberThatAdvertisesSameAddress() {
     var cluster = startChain(1, 1);
     ModelNode original = cluster.getMember(0);
     original.cutOffFromController = true;
     ModelNode copy = copyNode(cluster, original);
+    copy.replicas.computeIfAbsent(0, _ -> new ModelNode.Replica()).position =
+        original.replicas.get(0).position;
 
     copy.startProcess();
     cluster.runFor(5000);
 
-    assertThat(copy.tableVersion).as("the table version of the copy").isZero();
+    assertThat(cluster.getLog().members()).isEmpty();
+    assertThat(cluster.getLog().resolution()).contains("log accept-data-loss", "log resume");
   }
 
   @Test
@@ -105,7 +112,7 @@ class DataDirectoryTest {
     original.directoryFingerprint = copy.directoryFingerprint;
     original.startProcess();
     cluster.waitUntil(10_000, () -> original.tableVersion > 0);
-    cluster.waitUntilWhole(10_000);
+    resumeWaitingLog(cluster);
   }
 
   @Test
@@ -122,7 +129,7 @@ class DataDirectoryTest {
     assertThat(member.rejection).contains("may be a copy");
     declareLost(cluster, member);
     member.startProcess();
-    cluster.waitUntilWhole(10_000);
+    resumeWaitingLog(cluster);
   }
 
   @Test
@@ -154,7 +161,7 @@ class DataDirectoryTest {
     cluster.runFor(5000);
 
     assertThat(cluster.nodes).allMatch(node -> node.tableVersion > 0);
-    cluster.waitUntilWhole(10_000);
+    resumeWaitingLog(cluster);
   }
 
   /** Only a running node relays {@code declare-lost}. */
@@ -214,7 +221,7 @@ class DataDirectoryTest {
     declareLost(cluster, node);
     node.startProcess();
 
-    cluster.waitUntilWhole(5000);
+    resumeWaitingLog(cluster);
   }
 
   @Test

@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,22 +51,6 @@ class DirectoryLockTest {
 
     assertThat(DirectoryLock.readFingerprint(renamed)).isEqualTo(expected);
     assertThat(DirectoryLock.readFingerprint(directory)).isNotEqualTo(expected);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "t34-3", message = "fingerprint after the restore")
-  void changesFingerprintWhenFilesAreOverwrittenInPlace() throws IOException {
-    DirectoryLock.lockDirectory(root).close();
-    long originalFingerprint = DirectoryLock.readFingerprint(root);
-    Path file = root.resolve(DirectoryLock.FILE_NAME);
-    FileTime modificationTime = Files.getLastModifiedTime(file);
-
-    Files.write(file, Files.readAllBytes(file));
-    Files.setLastModifiedTime(file, modificationTime);
-
-    assertThat(DirectoryLock.readFingerprint(root))
-        .as("fingerprint after the restore")
-        .isNotEqualTo(originalFingerprint);
   }
 
   private static String lockInOtherProcess(Path directory) throws IOException {

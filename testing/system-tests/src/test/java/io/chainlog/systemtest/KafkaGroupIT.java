@@ -95,6 +95,7 @@ final class KafkaGroupIT {
                   consumer.poll(Duration.ofMillis(100)).isEmpty()
                       && consumer.groupMetadata().generationId() > generation);
       holder.startProcess();
+      Clusters.resumeSoleMembers(cluster);
       produceRecord();
 
       assertThat(consumer.poll(Clusters.TIMEOUT))
@@ -243,6 +244,7 @@ final class KafkaGroupIT {
     cluster.getNodes().get(coordinatorIndex).killProcess();
     cluster.getControllers().getFirst().startProcess();
     cluster.getNodes().forEach(LocalProcess::startProcess);
+    Clusters.resumeSoleMembers(cluster);
     cluster.waitUntilWhole(Clusters.TIMEOUT);
 
     var heartbeat =
@@ -268,6 +270,7 @@ final class KafkaGroupIT {
     LocalProcess coordinator = findHead("checkpoints");
     coordinator.killProcess();
     coordinator.startProcess();
+    Clusters.resumeSoleMembers(cluster);
     cluster.waitUntilWhole(Clusters.TIMEOUT);
 
     try (var socket =
@@ -541,6 +544,7 @@ final class KafkaGroupIT {
       // The next coordinator accepts a commit only from a stored member.
       cluster.getNodes().getFirst().killProcess();
       cluster.getNodes().getFirst().startProcess();
+      Clusters.resumeSoleMembers(cluster);
       consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(2)), Clusters.TIMEOUT);
     } finally {
       consumer.close(CloseOptions.timeout(Duration.ZERO));

@@ -499,6 +499,7 @@ final class KafkaIT {
     LocalProcess node = cluster.getNodes().getFirst();
     node.killProcess();
     node.startProcess();
+    Clusters.resumeSoleMembers(cluster);
 
     try (Admin admin = Admin.create(settings)) {
       Clusters.createWait("the empty group")
@@ -610,6 +611,7 @@ final class KafkaIT {
       Clusters.createWait("a record of the available log").until(() -> Files.size(output) > 0);
       cluster.getNodes().forEach(LocalProcess::killProcess);
       cluster.getNodes().forEach(LocalProcess::startProcess);
+      Clusters.resumeSoleMembers(cluster);
       try (var producer = createProducer(Map.of())) {
         producer.send(new ProducerRecord<>(unavailableTopic, "returned")).get();
       }
@@ -868,6 +870,7 @@ final class KafkaIT {
     node.killProcess();
     Clusters.copyDirectory(node.getDataDirectory(), directory.resolve("backup"));
     node.startProcess();
+    Clusters.resumeSoleMembers(cluster);
   }
 
   private Optional<Integer> fetchLeaderEpoch() {

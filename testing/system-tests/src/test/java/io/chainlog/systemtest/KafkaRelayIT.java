@@ -51,6 +51,7 @@ final class KafkaRelayIT {
         Files.readAllLines(file).stream().filter(line -> !line.startsWith("kafka-")).toList());
     Clusters.copyDirectory(member.getDataDirectory(), directory.resolve("backup"));
     member.startProcess();
+    Clusters.resumeSoleMembers(cluster);
   }
 
   @AfterEach

@@ -4,7 +4,10 @@ import static io.chainlog.systemtest.support.Clusters.createOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.launcher.LocalCluster;
+import io.chainlog.launcher.LocalProcess;
 import io.chainlog.systemtest.support.Cli;
+import io.chainlog.systemtest.support.Clusters;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -48,5 +51,38 @@ final class SoleMemberIT {
                           topic.get("min_chain_length")))
           .containsExactlyInAnyOrder("default 3 2", "factor 2 2", "insync 3 2", "single 1 1");
     }
+  }
+
+  @Test
+  void resumesMovedFilesAfterShutdownAndWaitsForOperatorAfterCrash() throws IOException {
+    Path clusterDirectory = directory.resolve("cluster");
+    Path image = directory.resolve("image");
+    var options = createOptions(clusterDirectory, 1, 1).setControllerCount(1);
+    try (var cluster = LocalCluster.startCluster(options.build())) {
+      Cli cli = Cli.createCli(cluster);
+      LocalProcess node = cluster.getNodes().getFirst();
+      assertThat(appendEntry(cli)).isZero();
+      node.stopProcess();
+      Clusters.copyDirectory(node.getDataDirectory(), image);
+      node.deleteData();
+      Clusters.copyDirectory(image, node.getDataDirectory());
+      node.startProcess();
+      assertThat(appendEntry(cli)).isOne();
+
+      cluster.getControllers().getFirst().killProcess();
+      node.killProcess();
+      assertThat(cli.runCommand("cluster start --dir " + clusterDirectory).assertSuccess().error())
+          .contains("chainlog log resume --all --yes");
+      cli.runCommand("log resume --all --yes").assertSuccess();
+      assertThat(appendEntry(cli)).isEqualTo(2);
+      cli.runCommand("cluster stop --dir " + clusterDirectory).assertSuccess();
+    }
+  }
+
+  private static long appendEntry(Cli cli) {
+    return cli.runCommand("append --log 0 --json --timeout 60s", "entry\n")
+        .parseJson()
+        .get("offset")
+        .asLong();
   }
 }

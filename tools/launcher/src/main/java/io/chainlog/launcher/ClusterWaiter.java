@@ -80,8 +80,14 @@ final class ClusterWaiter {
                 .map(node -> node.getId() + " does not listen yet"));
   }
 
+  /** Skips the logs that wait for a command, which needs the cluster to keep running. */
   void waitUntilWritable() {
-    waitForStatus(status -> describeLog(status, log -> log.state() == LogStatus.State.WAITING));
+    waitForStatus(
+        status ->
+            describeLog(
+                status,
+                log ->
+                    log.state() == LogStatus.State.WAITING && !LocalCluster.awaitsOperator(log)));
     long graceEndNs = System.nanoTime() + WHOLE_GRACE_PERIOD.toNanos();
     waitForStatus(
         status ->
@@ -90,6 +96,7 @@ final class ClusterWaiter {
     waitForStatus(
         status -> {
           status.logs().stream()
+              .filter(log -> !LocalCluster.awaitsOperator(log))
               .map(log -> client.getLatestOffset(new LogName(log.topic(), log.log())))
               .toList()
               .forEach(ClientFutures::awaitResult);

@@ -7,6 +7,7 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ArchiveStatus;
 import io.chainlog.cluster.admin.ClusterStatus;
+import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.platform.DirectoryLock;
 import io.chainlog.platform.DurableFiles;
 import java.io.IOException;
@@ -283,6 +284,11 @@ public final class LocalCluster implements AutoCloseable {
       killProcesses(stopped);
       throw e;
     }
+  }
+
+  /** Returns whether only an operator's statement about a restarted disk ends the log's wait. */
+  public static boolean awaitsOperator(LogStatus log) {
+    return log.waitReason().startsWith("only the restarted disk");
   }
 
   private String getKafkaAddress(LocalProcess node) {

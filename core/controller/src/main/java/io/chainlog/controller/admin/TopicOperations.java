@@ -199,6 +199,7 @@ public final class TopicOperations {
                     views.stream().anyMatch(view -> view.countLiveMembers() == 0)
                         ? " It may have more, because no member of some logs polls the controllers."
                         : ""),
+            "Each running node then erases them from its files, in about a minute plus 20 s for each GB that it rewrites.",
             topic.name().equals(TopicNames.CHECKPOINTS)
                 ? "Every reader of every topic loses its checkpoint."
                 : "Its running clients fail, and its checkpoints apply to no new topic of that name."));

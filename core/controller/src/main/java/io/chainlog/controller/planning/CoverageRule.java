@@ -97,11 +97,11 @@ public final class CoverageRule {
         : new BelowCommitOffset(highest.offset(), commitOffset, missingNodes);
   }
 
-  /** Returns whether one restarted disk is all that {@code reports} have of a longer chain. */
+  /** Returns whether one restarted disk is all that {@code reports} have of the epoch. */
   static boolean reliesOnOneRestartedDisk(EpochRecord epoch, List<Report> reports) {
     var memberReports =
         reports.stream().filter(report -> epoch.containsStorage(report.identity())).toList();
-    return memberReports.size() < epoch.members().size()
+    return (memberReports.size() < epoch.members().size() || epoch.members().size() == 1)
         && memberReports.stream().noneMatch(report -> epoch.members().contains(report.identity()))
         && memberReports.stream().filter(report -> !report.damagedSuffix()).count() == 1;
   }

@@ -61,6 +61,22 @@ public final class Clusters {
         .until(() -> cluster.waitUntilWhole(TIMEOUT).logs().getFirst().epoch() > epoch);
   }
 
+  /** Resumes the logs whose only member has crashed and started again. All nodes must run. */
+  public static void resumeSoleMembers(LocalCluster cluster) {
+    Cli cli = Cli.createCli(cluster);
+    createWait("the first resumption")
+        .until(() -> cli.runCommand("log resume --all --yes").status() == 0);
+    createWait("the end of all waits")
+        .until(
+            () -> {
+              List<LogStatus> logs = cluster.fetchStatus().logs();
+              if (logs.stream().anyMatch(LocalCluster::awaitsOperator)) {
+                var _ = cli.runCommand("log resume --all --yes");
+              }
+              return logs.stream().noneMatch(log -> log.state() == LogStatus.State.WAITING);
+            });
+  }
+
   public static LocalProcess fetchLeader(LocalCluster cluster) {
     return cluster.fetchStatus().controllers().stream()
         .filter(ControllerStatus::leader)

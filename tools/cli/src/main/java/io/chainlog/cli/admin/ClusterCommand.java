@@ -136,6 +136,10 @@ public final class ClusterCommand {
                     started.archive().isEmpty() ? "" : "Archive:     " + started.archive())
                 .filter(line -> !line.isEmpty())
                 .toList());
+    if (cluster.fetchStatus().logs().stream().anyMatch(LocalCluster::awaitsOperator)) {
+      System.err.println(
+          "Some logs wait, because their only member was not shut down. Unless its directory is an older copy, run: chainlog log resume --all --yes");
+    }
   }
 
   @Command(name = "stop", description = "Stop a local cluster and keep its data.")
