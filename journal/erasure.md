@@ -30,6 +30,7 @@ full write. With an hour, a file of 64 logs could be written dozens of times. Th
 
 ## Cost, and what remains
 
+On one idle node with 1 GB in the four files that it shared, a deleted topic was gone after 27 s (one run, on a busy machine).
 A tiny topic that was written throughout a large log's life makes the node rewrite all of it: about 9 hours for 2 TB at the fixed 64 MiB/s.
 The rate does not follow the append latency, and its effect on that was not measured. A crash between a deletion and the
 rewrite of the client index leaves client ids, but no entries, until the next merge.

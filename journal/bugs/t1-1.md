@@ -24,3 +24,9 @@
   a later leader admits the copy until the original has polled. In all cases the log waits if the copy ends below the recorded commit offset.
 - **Proof:** While the original is cut off, the first case sends the controllers the same messages as a restart after a power loss. The second sends those of
   a restored backup. Both must resume by themselves, so a rule that refuses the copy refuses them too. See [K3](K3.md) for why no record of the last entries can help.
+
+## Closed in 1.2.0
+
+- **Fix:** The proof assumes that the log resumes by itself. It now does so only with the [record of a shutdown](../sole-members.md), and otherwise waits for `log resume` or a gap.
+- **Test:** `startsNoEpochOnCopyOfSoleMemberThatAdvertisesSameAddress` replaces the expected failure: the copy may register, but never leads. The mutations are `trust-restarted-sole-member` and `trust-shutdown-record-alone`.
+- **What remains:** An operator who runs `log resume` on an old copy reuses offsets. Before the upgrade is finalized, logs resume as in 1.1.0.
