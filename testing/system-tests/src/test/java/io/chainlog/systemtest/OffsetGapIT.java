@@ -138,6 +138,9 @@ final class OffsetGapIT {
     }
     assertThat(cli.runCommand("checkpoint list").output()).containsPattern("rewound .* LOST");
 
+    assertThat(cluster.getAdminClient().fetchStatus().warnings())
+        .anyMatch(warning -> warning.endsWith("--log 1 --before " + RESUME_OFFSET));
+
     cli.runCommand("checkpoint set rewound --log 0 --offset 1").assertSuccess();
     cli.runCommand("checkpoint set created --log 0 --offset 2").assertSuccess();
     cli.runCommand("log trim --topic checkpoints --log 1 --yes --before " + RESUME_OFFSET)
@@ -169,12 +172,14 @@ final class OffsetGapIT {
 
   private void restoreBackup(LogName log, long commitOffset) throws IOException {
     Clusters.createWait("the record of the commit offset")
+        .ignoreExceptionsInstanceOf(ChainlogException.class)
         .during(Duration.ofSeconds(2))
         .until(() -> findLog(log).commitOffset() == commitOffset);
     node.killProcess();
     Clusters.rollBackDisk(node, directory.resolve("backup"));
     node.startProcess();
     Clusters.createWait("the wait for an operator")
+        .ignoreExceptionsInstanceOf(ChainlogException.class)
         .until(() -> findLog(log).resolution().contains("accept-data-loss"));
   }
 

@@ -326,7 +326,8 @@ public final class Adoption {
     } else if (gapEndOffset > 0) {
       effects.add(
           "Log %s may have had later entries than these nodes hold. %s"
-              .formatted(log.formatName(), DataLossEffects.describeGap(gapEndOffset)));
+              .formatted(
+                  log.formatName(), DataLossEffects.describeGap(topic, log.index(), gapEndOffset)));
     }
     changes.add(new Change.PutLog(log, state.hasLog(logId) ? CAUSE : null));
     changes.add(new Change.ResetCommitOffset(logId, commitOffset));

@@ -4,6 +4,7 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.ReplicaView;
 import io.chainlog.protocol.TopicNames;
@@ -44,12 +45,10 @@ final class DataLossEffects {
                 resumeOffset,
                 describeLoss(view, resumeOffset, commitOffset),
                 gapEndOffset > 0
-                    ? describeGap(gapEndOffset)
+                    ? describeGap(view.topic(), view.log().index(), gapEndOffset)
                     : "Offsets from %d on are assigned again, unless you first run chainlog cluster finalize-upgrade."
                         .formatted(resumeOffset)));
-    if (view.topic().name().equals(TopicNames.CHECKPOINTS) && gapEndOffset > 0) {
-      effects.add("Every checkpoint in this log becomes LOST until it is set again.");
-    }
+
     if (resumeOffset == 0) {
       effects.add("The log becomes empty.");
     }
@@ -113,7 +112,22 @@ final class DataLossEffects {
     return effects;
   }
 
-  static String describeGap(long gapEndOffset) {
+  /** The first of several logs lists the checkpoints, and holds no value. */
+  static boolean holdsCheckpoints(TopicDescriptor topic, int logIndex) {
+    return topic.name().equals(TopicNames.CHECKPOINTS)
+        && (logIndex > 0 || topic.logIds().size() == 1);
+  }
+
+  static String formatCheckpointAdvice(int logIndex, long gapEndOffset) {
+    return "set the checkpoints of all readers, then run: chainlog log trim --topic %s --log %d --before %d"
+        .formatted(TopicNames.CHECKPOINTS, logIndex, gapEndOffset);
+  }
+
+  static String describeGap(TopicDescriptor topic, int logIndex, long gapEndOffset) {
+    if (holdsCheckpoints(topic, logIndex)) {
+      return "Every checkpoint in this log becomes LOST, and new readers cannot start; "
+          + formatCheckpointAdvice(logIndex, gapEndOffset);
+    }
     return "New entries follow a gap, from offset %d on. Kafka consumers pass it; other readers get OFFSET_LOST and continue there."
         .formatted(gapEndOffset);
   }

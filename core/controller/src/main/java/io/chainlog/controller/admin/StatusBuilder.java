@@ -125,6 +125,7 @@ public final class StatusBuilder {
     }
     if (halt == null) {
       warnings.addAll(StatusWarnings.listDivergenceWarnings(views));
+      warnings.addAll(StatusWarnings.listLostCheckpointWarnings(views));
     }
 
     return new ClusterStatus(

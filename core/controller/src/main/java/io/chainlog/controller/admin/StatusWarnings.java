@@ -53,6 +53,20 @@ public final class StatusWarnings {
     return warnings;
   }
 
+  static List<String> listLostCheckpointWarnings(List<ChainView> views) {
+    return views.stream()
+        .filter(view -> DataLossEffects.holdsCheckpoints(view.topic(), view.log().index()))
+        .filter(view -> view.log().findGapEndOffset() > view.getChain().trimOffset())
+        .map(
+            view ->
+                "log %s may have lost any checkpoint, so new readers cannot start; %s"
+                    .formatted(
+                        view.log().formatName(),
+                        DataLossEffects.formatCheckpointAdvice(
+                            view.log().index(), view.log().findGapEndOffset())))
+        .toList();
+  }
+
   static List<String> listDivergenceWarnings(List<ChainView> views) {
     var deletableNames = new ArrayList<String>();
     var neededNames = new ArrayList<String>();
