@@ -16,7 +16,7 @@ public final class Fleet {
    *
    * @param maxWaitMs of the appends that were acknowledged in it
    * @param backlogCount the appends without a result at its end
-   * @param utilization the busiest node's processor time, in cores
+   * @param busyNanos the processor time of all nodes
    */
   public record Period(
       long acknowledgedCount,
@@ -25,7 +25,7 @@ public final class Fleet {
       long resendCount,
       long connectionCount,
       long epochCount,
-      double utilization) {}
+      long busyNanos) {}
 
   private final SimulatedCluster cluster;
   private final EventLoop loop;
@@ -55,15 +55,10 @@ public final class Fleet {
     epochCount = 0;
     long resendCount = countResends();
     long connectionCount = countConnections();
-    List<Long> busyNanos = listBusyNanos();
+    long busyNanos = sumBusyNanos();
     long durationNanos = EventLoop.convertMillis(durationMs);
     scheduleAppend(appendsPerSecond, loop.getNowNanos() + durationNanos);
     loop.runFor(durationNanos);
-    List<Long> laterBusyNanos = listBusyNanos();
-    long maxBusyNanos = 0;
-    for (int index = 0; index < busyNanos.size(); index++) {
-      maxBusyNanos = Math.max(maxBusyNanos, laterBusyNanos.get(index) - busyNanos.get(index));
-    }
     return new Period(
         acknowledgedCount,
         maxWaitNanos / 1_000_000,
@@ -71,7 +66,7 @@ public final class Fleet {
         countResends() - resendCount,
         countConnections() - connectionCount,
         epochCount,
-        (double) maxBusyNanos / durationNanos);
+        sumBusyNanos() - busyNanos);
   }
 
   /** Cuts off all devices while they go on submitting, and then breaks their connections. */
@@ -121,9 +116,9 @@ public final class Fleet {
     return machines.stream().mapToLong(ClientMachine::getConnectionCount).sum();
   }
 
-  private List<Long> listBusyNanos() {
+  private long sumBusyNanos() {
     return cluster.getNodes().stream()
-        .map(node -> node.isRunning() ? node.getProcess().getBusyNanos() : 0)
-        .toList();
+        .mapToLong(node -> node.isRunning() ? node.getProcess().getBusyNanos() : 0)
+        .sum();
   }
 }

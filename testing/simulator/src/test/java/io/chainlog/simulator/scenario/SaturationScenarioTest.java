@@ -34,10 +34,13 @@ class SaturationScenarioTest extends Scenario {
   @RepeatedTest(1)
   void lowersTheCostOfAnAppendUnderABacklog() {
     startFleet();
+    Fleet.Period normal = fleet.runLoad(NORMAL_RATE, 1_000);
 
     Fleet.Period overload = fleet.runLoad(3 * UNBATCHED_CAPACITY, 4_000);
 
-    assertThat(overload.utilization()).isGreaterThan(0.95);
+    assertThat(overload.busyNanos() / overload.acknowledgedCount())
+        .isPositive()
+        .isLessThan(normal.busyNanos() / normal.acknowledgedCount() / 2);
     assertThat(overload.acknowledgedCount() / 4).isGreaterThan(UNBATCHED_CAPACITY * 3L / 2);
   }
 
