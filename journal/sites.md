@@ -53,3 +53,6 @@ The real planners on `ModelCluster`, with 300 nodes and 64 logs of 2 TB, one det
 `sites.json`, one run, with 12 servers and the load on four cores of a busy machine and one shared disk: 300,211 appends, no violation.
 The worst appends were 2,015 ms (site killed with the leader), 590 ms (cut off), 602 ms (emptied) and 1,401 ms (cut off with the leader).
 The phase without faults had 1,860 ms, so these figures do not decide the target of 1 s. No run had a delay between sites.
+
+Of 2,000 simulator seeds with sites forced on, one failed the check that appends resume after a site's loss. It had three controllers, and one
+had restarted 180 ms earlier and not caught up, so two were missing. That is the case for nine controllers. The check now starts after the catch-up.

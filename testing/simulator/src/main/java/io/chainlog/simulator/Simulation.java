@@ -220,6 +220,11 @@ public final class Simulation {
     if (!cluster.getSites().isEmpty() && loop.drawChance(0.5)) {
       var siteFault = new SiteFault(cluster, loop.drawElement(cluster.getSites()));
       if (siteFault.isTolerable(operator.listDivergedNodes())) {
+        // Three or five controllers do not survive a restart together with the loss of a site.
+        new RecoveryCheck(cluster, operator)
+            .waitUntil(
+                cluster.getConsensus()::haveAllFollowedLeader,
+                () -> "a controller has not caught up");
         siteFault.startRandomFault();
         workload.submitFinalAppends();
         new RecoveryCheck(cluster, operator, siteFault.getNodes(), AVAILABILITY_TIMEOUT_NANOS)

@@ -111,6 +111,11 @@ public final class ConsensusModel {
     return restoreId;
   }
 
+  /** Returns whether no controller is still catching up after a restart. */
+  public boolean haveAllFollowedLeader() {
+    return controllers.stream().allMatch(SimulatedController::hasFollowedLeader);
+  }
+
   /** Moves the leadership, if any other controller reaches a majority. */
   public void electOtherLeader() {
     List<SimulatedController> candidates =
