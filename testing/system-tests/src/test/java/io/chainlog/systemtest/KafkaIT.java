@@ -739,10 +739,10 @@ final class KafkaIT {
       loseLastRecord();
       produceRecord(Map.of(), "first");
 
-      commitOffset(admin, "billing", 0);
+      commitOffset(admin, "billing", RESUME_OFFSET);
       assertThat(admin.listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get())
           .extractingByKey(PARTITION)
-          .returns(0L, OffsetAndMetadata::offset);
+          .returns(RESUME_OFFSET, OffsetAndMetadata::offset);
     }
   }
 

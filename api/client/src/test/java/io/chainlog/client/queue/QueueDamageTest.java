@@ -129,6 +129,19 @@ class QueueDamageTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4, 12, 15, 25, 33})
+  void skipsOnlyTheCorruptEventAndKeepsItsBytes(int byteIndex) throws Exception {
+    enqueueOffline("a", "b", "c");
+    Path segment = listSegments().get(0);
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[bytes.length / 3 + byteIndex] ^= 0x10;
+    Files.write(segment, bytes);
+
+    assertThat(drainQueue()).isEqualTo(new Outcome(List.of("a", "c"), List.of(), true));
+    assertSavedDamage(Arrays.copyOfRange(bytes, bytes.length / 3, 2 * bytes.length / 3));
+  }
+
   @Test
   void reportsDamageInEachProcessUntilItIsDismissed() throws Exception {
     // Its segment stays, so each process reads the damaged record again.
@@ -158,14 +171,7 @@ class QueueDamageTest {
 
     server.changeCluster(fake -> fake.createTopic("missing", 1));
     assertThat(drainQueue()).isEqualTo(new Outcome(List.of("a", "c"), List.of(), false));
-    assertThat(listFiles(directory.resolve("undeliverable")))
-        .singleElement()
-        .satisfies(
-            file ->
-                assertThat(file)
-                    .hasExtension("damaged")
-                    .hasBinaryContent(
-                        Arrays.copyOfRange(bytes, bytes.length / 3, 2 * bytes.length / 3)));
+    assertSavedDamage(Arrays.copyOfRange(bytes, bytes.length / 3, 2 * bytes.length / 3));
   }
 
   @ParameterizedTest
@@ -287,6 +293,13 @@ class QueueDamageTest {
       }
     }
     return variants;
+  }
+
+  private void assertSavedDamage(byte[] expectedBytes) throws IOException {
+    assertThat(listFiles(directory.resolve("undeliverable")))
+        .singleElement()
+        .satisfies(
+            file -> assertThat(file).hasExtension("damaged").hasBinaryContent(expectedBytes));
   }
 
   private Outcome drainQueue() throws Exception {
