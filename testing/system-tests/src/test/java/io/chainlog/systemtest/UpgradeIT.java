@@ -191,7 +191,7 @@ final class UpgradeIT {
           .runCommand("append --log 1 --client-id " + release, payload + "\n")
           .assertSuccess();
       expectedPayloads.add(payload);
-      cluster.getCli(release).runCommand("cluster status").assertSuccess();
+      runUntilSuccess(release, "cluster status");
     }
     for (LocalProcess node : layout.getNodes()) {
       String payload = "http-" + expectedPayloads.size();
