@@ -17,11 +17,9 @@ import io.chainlog.transport.EventLoopScheduler;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +31,7 @@ final class CoreDriver implements ReplicatedState {
   private final Consumer<Throwable> failureHandler;
   private final ControllerCore core;
   private final boolean usesStandbys;
-  private volatile @Nullable RaftReplica attachedReplica;
+  private final CompletableFuture<RaftReplica> attachedReplica = new CompletableFuture<>();
   private boolean leading;
 
   CoreDriver(
@@ -44,9 +42,12 @@ final class CoreDriver implements ReplicatedState {
     core = new ControllerCore(scheduler, new RaftEnvironment());
   }
 
-  /** Must precede every event but {@link #restoreSnapshot}. */
+  /**
+   * Must precede every poll and admin request. The events of Raft may come first: a sole replica
+   * elects itself and applies its log while it is being opened.
+   */
   void attachReplica(RaftReplica replica) {
-    attachedReplica = replica;
+    attachedReplica.complete(replica);
   }
 
   /** The caller is on the core's thread. */
@@ -112,12 +113,25 @@ final class CoreDriver implements ReplicatedState {
     scheduler.execute(
         () -> {
           core.applyCommand(command);
-          try {
-            getReplica().initializeGroupId(core.getClusterId());
-          } catch (IOException exception) {
-            handleFailure(exception);
-          }
+          runAfterAttachment(this::initializeGroupId);
         });
+  }
+
+  private void initializeGroupId() {
+    try {
+      getReplica().initializeGroupId(core.getClusterId());
+    } catch (IOException exception) {
+      handleFailure(exception);
+    }
+  }
+
+  /** Runs {@code task} now if the replica is attached. The caller is on the core's thread. */
+  private void runAfterAttachment(Runnable task) {
+    if (attachedReplica.isDone()) {
+      task.run();
+    } else {
+      var _ = attachedReplica.thenRun(() -> scheduler.execute(task));
+    }
   }
 
   @Override
@@ -133,15 +147,16 @@ final class CoreDriver implements ReplicatedState {
 
   @Override
   public void handleLeadershipGain(long term) {
-    scheduler.execute(
-        () -> {
-          // Gains and losses come from different threads of Ratis, and so in either order.
-          if (!leading && getReplica().isLeaderOf(term)) {
-            LOGGER.info("Leading the controllers in term {}", term);
-            leading = true;
-            core.handleLeadershipGain();
-          }
-        });
+    scheduler.execute(() -> runAfterAttachment(() -> startLeadership(term)));
+  }
+
+  private void startLeadership(long term) {
+    // Gains and losses come from different threads of Ratis, and so in either order.
+    if (!leading && getReplica().isLeaderOf(term)) {
+      LOGGER.info("Leading the controllers in term {}", term);
+      leading = true;
+      core.handleLeadershipGain();
+    }
   }
 
   @Override
@@ -191,7 +206,7 @@ final class CoreDriver implements ReplicatedState {
   }
 
   private RaftReplica getReplica() {
-    return Objects.requireNonNull(attachedReplica, "attachedReplica");
+    return attachedReplica.resultNow();
   }
 
   private final class RaftEnvironment implements ControllerEnvironment {
