@@ -3,7 +3,6 @@ package io.chainlog.systemtest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.kafka.cluster.LeaderEpochs;
@@ -743,6 +742,17 @@ final class KafkaProtocolIT {
     }
   }
 
+  private MetadataResponseData requireMetadata(MetadataRequestData request) throws IOException {
+    MetadataResponseData response;
+    try {
+      response = socket.callApi(request, 6, new MetadataResponseData());
+    } catch (EOFException _) {
+      response = null;
+    }
+    assertThat(response).as("Metadata request").isNotNull();
+    return response;
+  }
+
   private void assertRedirection(MetadataRequestData request) throws IOException {
     startCluster(2, 1);
     // To the first node, this equals a partition from all servers.
@@ -754,12 +764,7 @@ final class KafkaProtocolIT {
     // Read leases may outlast the contact.
     MetadataResponseData response =
         Clusters.createWait("a response without the local broker")
-            .until(
-                () ->
-                    assertDoesNotThrow(
-                        () -> socket.callApi(request, 6, new MetadataResponseData()),
-                        "Metadata request"),
-                metadata -> metadata.brokers().size() == 1);
+            .until(() -> requireMetadata(request), metadata -> metadata.brokers().size() == 1);
 
     var broker = response.brokers().iterator().next();
     assertThat(broker.host() + ":" + broker.port())
