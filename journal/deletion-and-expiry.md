@@ -22,9 +22,8 @@ late end id would have deleted a live register.
 
 ## A plain entry in `checkpoints`
 
-An earlier fix moved such entries and was reverted, because a copy cannot keep the offset. Nothing else bounds the log, so the copy is back,
-and P1 now says that this topic is compacted. A reader of the old offset gets `OFFSET_TRIMMED`, a retry gets `REQUEST_EXPIRED`, and no byte
-is lost. A log that holds mostly plain entries is somebody's data, and is left alone.
+Commit 4f384ca4 copied such an entry to a register, so that its log could be compacted, and changed P1 to allow that. A second reader objected: the entry was
+acknowledged and lost its offset without anybody's consent, which is why an earlier attempt had been reverted. It is reverted again. A move that an operator confirms is untried.
 
 ## Client ids that expire
 

@@ -43,6 +43,10 @@ Take a chain of A, B and C, and a spare S. A dies, and S replaces it. Then the c
 Every running disk equals that after a power loss in which an idle S has died. One of three must be given up: the resumption in that power loss, the recruitment while no
 third party runs, or the entries in the first case. Release 1.1.0 gave up the first. Now the guarantees list the third as an assumption, and `controller restore` still waits for every node.
 
+A second reader noted that this case is inside the fault model, and that two safe designs exist. Keeping the wait and ending it with `log resume --all` needs an operator after every
+power loss. Designated spares in the catalog need none, unless such a spare is the dead node, but cost what the table above says. The case is a known issue, `snapshot-and-dead-recruit`,
+until designated spares have been built and measured. It has no test of its own.
+
 ## A log whose member is down
 
 It stays frozen, so that any later epoch on the returning member still shows as a conflict. If all members have restarted, [K3](bugs/K3.md) makes it wait anyway.

@@ -5,11 +5,12 @@ import static io.chainlog.systemtest.support.Clusters.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.launcher.LocalCluster;
-import io.chainlog.protocol.Header;
 import io.chainlog.systemtest.support.Cli;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +21,8 @@ final class CheckpointUpgradeIT {
   private static final LogName LOG = new LogName("checkpoints", 0);
 
   @Test
-  void deletesACheckpointAndCompactsPastAPlainEntry(@TempDir Path directory) throws IOException {
+  void deletesACheckpointAndKeepsAPlainEntryAtItsOffset(@TempDir Path directory)
+      throws IOException {
     var unpack = new ProcessBuilder("tar", "-xzf", FIXTURE, "-C", directory.toString());
     assertThat(Cli.waitForExit(unpack.start())).isZero();
     try (var cluster =
@@ -38,19 +40,13 @@ final class CheckpointUpgradeIT {
               "append --topic checkpoints --log 0 --client-id busy:default:0:0",
               "2\n".repeat(10_100))
           .assertSuccess();
-      createWait("the compaction").until(() -> client.getOffsetRange(LOG).join().startOffset() > 0);
+      Path logFile = cluster.getNodes().getFirst().getLogFile();
+      createWait("the refused compaction")
+          .until(() -> Files.readString(logFile).contains("an entry that is not a checkpoint"));
 
-      long startOffset = client.getOffsetRange(LOG).join().startOffset();
-      assertThat(client.read(LOG, startOffset, 20_000).join().entries())
-          .filteredOn(entry -> !entry.getClientId().startsWith("busy:"))
-          .singleElement()
-          .satisfies(
-              entry -> {
-                assertThat(entry.getClientId()).isEqualTo("retained:0");
-                assertThat(entry.getPayload()).asString().isEqualTo("plain");
-                assertThat(entry.getHeaders())
-                    .contains(Header.ofText("original-client-id", "truck"));
-              });
+      LogEntry entry = client.read(LOG, 0, 1).join().entries().getFirst();
+      assertThat(entry.getClientId()).isEqualTo("truck");
+      assertThat(entry.getPayload()).asString().isEqualTo("plain");
     }
   }
 }

@@ -168,6 +168,9 @@ final class FailoverIT {
     for (LocalProcess lost : chain.subList(0, 2)) {
       cli.runCommand("node declare-lost " + lost.getId() + " --yes").assertSuccess();
     }
+    // The one restarted disk could be an old image, so the operator must state that it is current.
+    createWait("the resumption")
+        .until(() -> cli.runCommand("log resume --all --yes").status() == 0);
     load.waitForProgress();
     chain.getFirst().deleteData();
     chain.getFirst().startProcess();

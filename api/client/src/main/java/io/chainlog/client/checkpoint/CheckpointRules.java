@@ -7,8 +7,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a head admits to the checkpoint topic. Compaction keeps only the values of registers, so any
- * other entry would have to be copied at every compaction.
+ * What a head admits to the checkpoint topic. Compaction keeps only the values of registers, and
+ * must not trim any other entry, so one such entry would stop it permanently.
  */
 public final class CheckpointRules {
   private static final Pattern OFFSET = Pattern.compile("[0-9]{1,18}");
@@ -16,16 +16,7 @@ public final class CheckpointRules {
   /** Each compaction takes a further id, so above this value ids must be consecutive. */
   static final long MAX_UNLINKED_REQUEST_ID = 1L << 62;
 
-  /** The registers that keep the plain entries which release 1.0.0 admitted. */
-  private static final Pattern RETAINED_CLIENT_ID = Pattern.compile("retained:[0-9]+");
-
   private CheckpointRules() {}
-
-  /** Returns whether the entry is a deletion or a retained one, which release 1.1.0 misreads. */
-  public static boolean needsRelease12(byte[] buffer, int entryIndex) {
-    return isTombstone(buffer, entryIndex)
-        || isRetained(EntryFormat.getClientId(buffer, entryIndex));
-  }
 
   /** Returns why log {@code logIndex} cannot take the entry at {@code entryIndex}, or null. */
   public static @Nullable String findViolation(
@@ -62,20 +53,12 @@ public final class CheckpointRules {
 
   /** In the registry, each registration counts as a register. */
   static boolean isRegister(String clientId, int logIndex, int logCount) {
-    return isRetained(clientId)
-        || (CheckpointId.findName(clientId).isPresent()
-            && (logIndex == 0 || CheckpointTopic.selectLogIndex(clientId, logCount) == logIndex));
+    return CheckpointId.findName(clientId).isPresent()
+        && (logIndex == 0 || CheckpointTopic.selectLogIndex(clientId, logCount) == logIndex);
   }
 
-  static String formatRetainedClientId(long offset) {
-    return "retained:" + offset;
-  }
-
-  private static boolean isRetained(String clientId) {
-    return RETAINED_CLIENT_ID.matcher(clientId).matches();
-  }
-
-  private static boolean isTombstone(byte[] buffer, int entryIndex) {
+  /** Returns whether the entry is a deletion, which release 1.1.0 misreads. */
+  public static boolean isTombstone(byte[] buffer, int entryIndex) {
     return EntryFormat.getPayloadLength(buffer, entryIndex) == 0
         && RegisterDeletion.isTombstone(
             0, EntryFormat.decodeExtension(buffer, entryIndex).headers());

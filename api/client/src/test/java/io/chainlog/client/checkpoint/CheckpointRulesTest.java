@@ -36,7 +36,7 @@ class CheckpointRulesTest {
     byte[] tombstone = RegisterDeletion.encodeTombstone(new LogName("t", 0), REGISTER, endId);
 
     assertThat(CheckpointRules.findViolation(tombstone, 0, -1, LOG_INDEX, LOG_COUNT)).isNull();
-    assertThat(CheckpointRules.needsRelease12(tombstone, 0)).isTrue();
+    assertThat(CheckpointRules.isTombstone(tombstone, 0)).isTrue();
     assertThat(findViolation(REGISTER, endId, -1, "12", LOG_INDEX, LOG_COUNT)).contains("reserved");
   }
 

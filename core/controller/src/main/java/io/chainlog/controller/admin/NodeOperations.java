@@ -111,7 +111,7 @@ final class NodeOperations {
     for (String name :
         listLogs(view -> lostMembers.stream().anyMatch(view.log()::dependsOnStorage))) {
       effects.add(
-          "Log %s may resume from one restarted disk. If that disk lost synced writes, the last acknowledged entries are lost."
+          "Log %s may be left with one restarted disk. If it resumes from that disk, and the disk lost synced writes, the last acknowledged entries are lost."
               .formatted(name));
     }
     return AdminOutcome.createResult(preview, List.of(new Change.PutNode(next)), effects);

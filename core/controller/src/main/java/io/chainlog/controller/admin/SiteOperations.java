@@ -76,7 +76,7 @@ final class SiteOperations {
             "No repair or recovery waits for the %d nodes of site %s."
                 .formatted(nodes.size(), site),
             formatCopies(views),
-            "%d logs may resume from one restarted disk. If that disk lost synced writes, the last acknowledged entries are lost."
+            "%d logs may be left with one restarted disk. If one resumes from that disk, and the disk lost synced writes, the last acknowledged entries are lost."
                 .formatted(dependentCount)));
   }
 

@@ -135,17 +135,6 @@ public final class CheckpointCompactor implements AutoCloseable {
       return;
     }
     var copier = new CheckpointCopier(client, log);
-    long plainCount = 0;
-    for (long offset = range.startOffset(); offset < endOffset; offset += ENTRIES_PER_STEP) {
-      plainCount +=
-          awaitResult(
-              copier.countPlainEntries(offset, Math.min(endOffset, offset + ENTRIES_PER_STEP)));
-    }
-    // A log that release 1.0.0 used mostly for other data keeps its offsets.
-    if (endOffset - range.startOffset() < 2 * plainCount + MIN_OBSOLETE_COUNT) {
-      copiedCounts.put(log.index(), plainCount);
-      return;
-    }
     // The trim must fail if an operator gives up the copies or recreates the topic meanwhile.
     var base =
         (AdminResponse.Revision)

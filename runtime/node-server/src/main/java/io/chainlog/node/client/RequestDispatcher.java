@@ -89,10 +89,10 @@ final class RequestDispatcher {
     int clusterVersion = core.getTable().getClusterVersion();
     for (int index = 0; index < append.getEntryCount(); index++) {
       if (clusterVersion < ClusterVersion.RELEASE_1_2
-          && CheckpointRules.needsRelease12(
+          && CheckpointRules.isTombstone(
               append.getBuffer(), append.getEntry(index).getEntryIndex())) {
         return ClusterVersion.formatRefusal(
-            "removing a checkpoint or a plain entry", ClusterVersion.RELEASE_1_2, clusterVersion);
+            "deleting a checkpoint", ClusterVersion.RELEASE_1_2, clusterVersion);
       }
       String violation =
           CheckpointRules.findViolation(
