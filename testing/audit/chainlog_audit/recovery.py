@@ -24,3 +24,13 @@ class ChainHistory:
             return False
         members = self._members.get((log["topic"], log["log"], int(match[1])), set())
         return damaged_node in members and len(members) == 2
+
+    def awaits_resumption(self, log: dict[str, Any], damaged_node: str) -> bool:
+        """The same survivor then waits for the statement that its disk is current."""
+        match = re.match(
+            r"only the restarted disk of (\S+) is left of epoch (\d+)", log["wait_reason"]
+        )
+        if not match or match[1] == damaged_node:
+            return False
+        members = self._members.get((log["topic"], log["log"], int(match[2])), set())
+        return members == {match[1], damaged_node}

@@ -185,11 +185,16 @@ class Session:
         )
         return answer is not None
 
-    async def _declare_damaged_directories_lost(self, logs: list[JsonObject]) -> None:
+    async def _resume_sole_survivors(self, logs: list[JsonObject]) -> None:
         for node in self.damaged_nodes:
             if any(self._chain_history.is_sole_survivor_waiting(log, node) for log in logs):
                 print(f"  declaring the earlier directory of {node} lost", flush=True)
                 await self.send_admin_request(type="DeclareNodeLost", node=node, preview=False)
+            for log in logs:
+                if self._chain_history.awaits_resumption(log, node):
+                    await self.send_admin_request(
+                        type="ResumeLog", topic=log["topic"], log=log["log"], preview=False
+                    )
 
     async def wait_until_whole(self, timeout_s: float, cause: str) -> bool:
         """Waits until all chains are whole and acknowledge appends; records a failure if not."""
@@ -212,7 +217,7 @@ class Session:
                 if logs and not reasons:
                     self.damaged_nodes.clear()
                     return True
-                await self._declare_damaged_directories_lost(logs)
+                await self._resume_sole_survivors(logs)
             await asyncio.sleep(0.1)
         self.record_failure("recovery", f"not whole {timeout_s} s after {cause}: {reasons}")
         return False

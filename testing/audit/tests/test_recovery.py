@@ -1,4 +1,4 @@
-"""The waits that the audit ends with `declare-lost`."""
+"""The waits that the audit ends with `declare-lost` and `log resume`."""
 
 import unittest
 
@@ -22,6 +22,17 @@ class RecoveryTest(unittest.TestCase):
 
     def test_keeps_the_wait_for_an_undamaged_directory(self) -> None:
         self.assert_decision(False, ["a", "b"], damaged_node="b")
+
+    def test_resumes_only_the_survivor_of_a_damaged_directory(self) -> None:
+        log = WAITING_LOG | {"wait_reason": "only the restarted disk of b is left of epoch 7"}
+        for expected, members, damaged_node in (
+            (True, ["a", "b"], "a"),
+            (False, ["a", "b"], "b"),
+            (False, ["a", "b", "c"], "a"),
+        ):
+            history = ChainHistory()
+            history.record_status({"logs": [], "changes": [EPOCH | {"members": members}]})
+            self.assertEqual(expected, history.awaits_resumption(log, damaged_node))
 
     def assert_decision(self, expected, members, damaged_node) -> None:
         for status in (

@@ -321,7 +321,9 @@ public final class Operator {
   private void chooseForRestartedDisk(LogStatus log) {
     if (log.waitReason().contains("only the restarted disk")) {
       cluster.countState(RareState.ONE_RESTARTED_DISK_CHOSEN);
-      if (revertsMaintenance && areAllNodesUp() && log.epoch() % 2 == 0) {
+      // A gap that gives up no entry is refused while the disk lacks a destroyed range.
+      boolean keepsAllEntries = !cluster.getChecker().getLog(log.logId()).hasDestroyedRanges();
+      if (revertsMaintenance && areAllNodesUp() && keepsAllEntries && log.epoch() % 2 == 0) {
         acceptLostEnd(log.log(), 0, 0);
       } else {
         sendRequest(new AdminRequest.ResumeLog(TOPIC, log.log(), false));
