@@ -169,8 +169,12 @@ final class FailoverIT {
       cli.runCommand("node declare-lost " + lost.getId() + " --yes").assertSuccess();
     }
     // The one restarted disk could be an old image, so the operator must state that it is current.
-    createWait("the resumption")
-        .until(() -> cli.runCommand("log resume --all --yes").status() == 0);
+    createWait("status names the choice")
+        .untilAsserted(
+            () ->
+                cli.runCommand("cluster status")
+                    .assertFailure("only the restarted disk", "chainlog log resume"));
+    cli.runCommand("log resume --all --yes").assertSuccess();
     load.waitForProgress();
     chain.getFirst().deleteData();
     chain.getFirst().startProcess();
