@@ -1,21 +1,21 @@
 # Reproductions that no longer reached their check
 
 Of the 188 scripts that reproduce earlier finds on real processes, 27 failed in their set-up on 1.1.0, so they proved nothing. `adaptations.patch` changes copies of them.
-A model that had not written the changes read them, and rejected or weakened eight of the first versions. Each result is one run on commit 4cc3071b, on a loaded machine.
+Two models that had not written the changes read them, and their objections are fixed or stand in the table. Each result is one run on commit 4cc3071b, on a loaded machine.
 
 | Scripts | Adaptation | Result |
 | --- | --- | --- |
 | operator-4 (five) | After the refused re-creation, the nodes learn only the deletion and are cut off again | Hold |
-| operator-2, operator-8, storage-3, storage-4, history-1 (two), K10, leads-4, K20 (two), K8, kafka-10 | They run the commands that status or a preview advises | Hold |
-| K1 (two) | Two idle nodes make a majority, so that the log's own wait is tested and not the halt | Hold |
+| operator-2, operator-8, storage-3, storage-4, history-1 (two), K10, leads-4, K20 (two), K8, kafka-10 | They run the commands that status or a preview advises. K20 thereby accepts a refusal that names a command | Hold |
+| K1 (two) | They no longer delete a file that does not exist | Hold, but reach only the halt. A variant for a log's own wait failed in its set-up |
 | operator-5 | A real outage of 17 minutes, because elections no longer raise the epoch that far | Holds |
-| leads-9 | The controller keeps running. The head on the fast clock may wait | Holds |
-| K23 (two) | No write reads any more, so the fault hits a read, and all entries are compared | Hold |
+| leads-9 | The controller keeps running, so no cold start is tested. The head on the fast clock may wait | Holds |
+| K23 (two) | No write reads any more, so the fault hits a read, and all entries are compared. That is weaker | Hold |
 | raft-9 | The zeros hit the rewritten segment | Holds |
 | kafka-3 | None. It showed a real loss: default nodes dropped all records with `acks=0` | Holds since the fix |
 | user-5 | None | Held three times. Its set-up timed out once, at a load average of 180 |
 | operator-9 | The gap after an accepted loss has removed its trigger | Proves nothing |
-| leads-7 | The last refusal may be fatal | LEADS7 |
+| leads-7 | The last refusal may be fatal | Holds |
 
 The other scripts were not run on this release. Many need `--min-chain-length 1`, `log resume` after a sole member's crash, or offsets after a gap.
 
