@@ -39,7 +39,8 @@ would look newly returned, and the repair of a single node would wait 5 minutes.
 
 Planned copies into a site are limited by count, not by a shared byte rate, which would need a new order to the nodes.
 
-`controller add` exists because a running group of five could not otherwise become nine.
+A running group of five cannot become nine. Commit ac7e6189 had `controller add` for that, and it is withdrawn. Its test passed only because it started the new controllers
+before the group's first election, and even so failed 3 of 60 runs. Once the group had a leader, the member change timed out after 30 s in 15 of 15 runs. The cause is not found.
 
 ## Measured
 
