@@ -30,7 +30,7 @@ public final class BootClock {
     long[] timespec = new long[2];
     try {
       // The call fails only for an unknown clock, and Linux has had this one since 2.6.39.
-      int _ = (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, MemorySegment.ofArray(timespec));
+      int _ = (int) CLOCK_GETTIME.invoke(CLOCK_BOOTTIME, MemorySegment.ofArray(timespec));
     } catch (Throwable failure) {
       throw new LinkageError("cannot call clock_gettime", failure);
     }

@@ -86,7 +86,7 @@ final class UndeliverableStore {
                 range.byteCount(),
                 BigEndian.computeCrc32c(bytes, 0, bytes.length));
     Path file = directory.resolve(name + DAMAGED_SUFFIX);
-    if (!Files.exists(file)) {
+    if (!DurableFiles.isPresent(file)) {
       reserve.runWrite(
           () -> {
             damageReports.addReport(DamageReports.Kind.RECORDS, name);
