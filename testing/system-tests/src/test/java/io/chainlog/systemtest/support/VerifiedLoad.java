@@ -106,9 +106,7 @@ public final class VerifiedLoad implements AutoCloseable {
         .until(() -> !failures.isEmpty() || delivered.size() >= expectedCount);
     assertThat(failures).isEmpty();
     assertThat(List.copyOf(delivered)).as("the subscription").isEqualTo(expected);
-    for (var member : Clusters.fetchWholeChain(cluster)) {
-      assertThat(readMember(member.getAddress())).as("the log on %s", member).isEqualTo(expected);
-    }
+    verifyMembers(expected);
     for (Event event : List.of(expected.getFirst(), expected.getLast())) {
       var retry =
           runtime
@@ -150,6 +148,21 @@ public final class VerifiedLoad implements AutoCloseable {
       acknowledged.add(new Event(result.offset(), clientId, result.requestId(), payload));
     } else {
       failures.add(clientId + ": " + result);
+    }
+  }
+
+  /** A failed read is tolerated only from a node whose replica has moved since the status. */
+  private void verifyMembers(List<Event> expected) {
+    for (var member : Clusters.fetchWholeChain(cluster)) {
+      try {
+        assertThat(readMember(member.getAddress())).as("the log on %s", member).isEqualTo(expected);
+      } catch (ChainlogException exception) {
+        if (Clusters.fetchWholeChain(cluster).contains(member)) {
+          throw exception;
+        }
+        verifyMembers(expected);
+        return;
+      }
     }
   }
 
