@@ -39,6 +39,8 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <output.directory>target</output.directory>
+    <!-- The concurrent test processes of a module whose tests take minutes. -->
+    <slow.test.forks>1</slow.test.forks>
     <maven.compiler.release>25</maven.compiler.release>
     <nullaway.arguments>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.chainlog -XepOpt:NullAway:JSpecifyMode=true</nullaway.arguments>
   </properties>
@@ -179,6 +181,9 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --add-opens java.base/jdk.internal.misc=ALL-UNNAMED -XX:+EnableDynamicAgentLoading</argLine>
+          <systemPropertyVariables>
+            <chainlog.fork.number>$${surefire.forkNumber}</chainlog.fork.number>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>

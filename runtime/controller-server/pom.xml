@@ -11,6 +11,7 @@
   <artifactId>chainlog-controller-server</artifactId>
   <description>Controller process on Apache Ratis.</description>
   <properties>
+    <forkCount>${slow.test.forks}</forkCount>
     <ratis.version>3.3.1</ratis.version>
   </properties>
   <dependencies>

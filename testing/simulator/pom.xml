@@ -10,6 +10,10 @@
   </parent>
   <artifactId>chainlog-simulator</artifactId>
   <description>Deterministic simulator of the production state machines.</description>
+  <properties>
+    <forkCount>${slow.test.forks}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.chainlog</groupId>

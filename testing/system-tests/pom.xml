@@ -62,8 +62,8 @@
         <version>3.6.1</version>
         <configuration>
           <forkCount>${system.test.forks}</forkCount>
-          <!-- BenchmarkIT takes longest, so it must start among the first. -->
-          <runOrder>alphabetical</runOrder>
+          <!-- UpgradeIT takes longest, so it must start among the first. -->
+          <runOrder>reversealphabetical</runOrder>
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
           <systemPropertyVariables>
             <chainlog.installation>${installation}</chainlog.installation>

@@ -11,8 +11,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Loopback ports below the ephemeral range, so no outgoing connection takes one in a restart. */
 public final class FreePorts {
-  private static final int FIRST_PORT = 13_000;
-  private static final int PORT_COUNT = 800;
+  private static final int PORT_COUNT = 400;
+
+  /** Concurrent test processes have disjoint ranges. */
+  private static final int FIRST_PORT =
+      10_000 + PORT_COUNT * (Integer.getInteger("chainlog.fork.number", 0) % 24);
+
   private static final AtomicInteger NEXT_OFFSET =
       new AtomicInteger(new Random().nextInt(PORT_COUNT));
 
