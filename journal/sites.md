@@ -39,8 +39,10 @@ would look newly returned, and the repair of a single node would wait 5 minutes.
 
 Planned copies into a site are limited by count, not by a shared byte rate, which would need a new order to the nodes.
 
-A running group of five cannot become nine. Commit ac7e6189 had `controller add` for that, and it is withdrawn. Its test passed only because it started the new controllers
-before the group's first election, and even so failed 3 of 60 runs. Once the group had a leader, the member change timed out after 30 s in 15 of 15 runs. The cause is not found.
+`controller add` exists because a running group of five could not otherwise become nine. Its first version timed out in 15 of 15 runs on a group with a leader, and its test had
+passed only because it started the new controllers before the first election. The wrong guess was the member change itself, since `controller replace` worked. Ratis's log showed the cause:
+two new controllers that wait together answer each other's startup queries, and each advances the other to the fence term. Both then refuse the leader of the earlier term, and Ratis ignores the term in
+the replies of a joining member. Two replacements started together had the same defect. A leader now adopts a later term from a startup query, which costs one election of about 2 s.
 
 ## Measured
 

@@ -5,6 +5,7 @@ import io.chainlog.cluster.admin.AdminRequest.ReplaceController;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.AdminResponse.Code;
 import io.chainlog.cluster.admin.AdminResponse.Failure;
+import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.controllerserver.config.ControllerPeer;
 import io.chainlog.controllerserver.raft.RaftReplica;
 import java.time.Duration;
@@ -17,7 +18,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Runs an operator's request to replace one member of the Raft group, on the leader. */
+/** Runs an operator's request to replace or add one member of the Raft group, on the leader. */
 final class ControllerReplacement {
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration MEMBER_CHANGE_TIMEOUT = Duration.ofSeconds(30);
@@ -61,12 +62,23 @@ final class ControllerReplacement {
     }
     List<ControllerPeer> expectedMembers = replica.getMembers();
     var members = new ArrayList<>(expectedMembers);
-    boolean removed = members.removeIf(member -> member.id().equals(request.oldId()));
+    boolean isAddition = request.oldId().isEmpty();
+    boolean changesGroup =
+        isAddition
+            ? !members.contains(added)
+            : members.removeIf(member -> member.id().equals(request.oldId()));
     // Repeating a replacement whose answer was lost changes nothing and succeeds.
-    if (!removed && !members.contains(added)) {
+    if (!changesGroup && !members.contains(added)) {
       return createFailure(Code.NOT_FOUND, "no controller has id '" + request.oldId() + "'");
     }
-    if (removed) {
+    if (changesGroup) {
+      if (isAddition
+          && (members.size() == 1 || members.size() == ControllerConfig.MAX_CONTROLLER_COUNT)) {
+        return createFailure(
+            Code.FAILED_PRECONDITION,
+            "only a group of 3 to %d controllers can grow, and this one has %d"
+                .formatted(ControllerConfig.MAX_CONTROLLER_COUNT - 1, members.size()));
+      }
       if (members.isEmpty()) {
         return createFailure(
             Code.FAILED_PRECONDITION,
@@ -91,7 +103,9 @@ final class ControllerReplacement {
         List.of(
             "Controller %s copies the state at %s and becomes a voter."
                 .formatted(added.id(), added.raftAddress()),
-            "Controller %s leaves the group.".formatted(request.oldId()));
+            isAddition
+                ? "The group has %d controllers.".formatted(members.size())
+                : "Controller %s leaves the group.".formatted(request.oldId()));
     if (request.preview()) {
       return recordRequest
           .get()
@@ -113,7 +127,7 @@ final class ControllerReplacement {
                         response instanceof Failure
                             ? CompletableFuture.completedFuture(response)
                             : changeMembers(expectedMembers, members, effects));
-    if (!removed) {
+    if (!changesGroup) {
       return change.get();
     }
     return replica

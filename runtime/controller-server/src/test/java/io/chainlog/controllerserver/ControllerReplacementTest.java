@@ -78,6 +78,29 @@ class ControllerReplacementTest {
   }
 
   @Test
+  void growsFromThreeToFiveControllersAndWorksOnWithoutTwoOriginalOnes() throws Exception {
+    // With a leader in place, the new controllers advance each other past its term.
+    assertThat(listControllers()).hasSize(3);
+    List<ControllerPeer> added =
+        List.of(FreePorts.createPeer("new0"), FreePorts.createPeer("new1"));
+    peers.addAll(added);
+    for (ControllerPeer peer : added) {
+      startServer(peer.id());
+    }
+    for (ControllerPeer peer : List.of(added.getFirst(), added.getFirst(), added.getLast())) {
+      assertThat(askLeader(createReplacement("", peer))).isInstanceOf(AdminResponse.Result.class);
+    }
+    servers.remove("c0").close();
+    servers.remove("c1").close();
+
+    assertThat(askLeader(new AdminRequest.SetCopyLimit(1)))
+        .isInstanceOf(AdminResponse.Result.class);
+    assertThat(listControllers())
+        .extracting(ControllerStatus::id)
+        .containsExactlyInAnyOrder("c0", "c1", "c2", "new0", "new1");
+  }
+
+  @Test
   void refusesFormerIdAtOtherAddressAfterRestartOfLeader() throws Exception {
     String oldId =
         listControllers().stream().filter(member -> !member.leader()).findAny().orElseThrow().id();

@@ -1,5 +1,6 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -254,6 +255,9 @@ public final class AdminPlanner {
    * controller never forgets the first address of an id.
    */
   private AdminOutcome recordReplacement(AdminRequest.ReplaceController request) {
+    if (request.oldId().isEmpty()) {
+      AdminException.checkClusterVersion(state, ClusterVersion.RELEASE_1_2, "adding a controller");
+    }
     String address = state.getSettings().addressesByControllerId().get(request.newId());
     if (address != null && !address.equals(request.pollAddress())) {
       throw AdminException.rejectArgument(

@@ -295,7 +295,8 @@ public sealed interface AdminRequest {
   }
 
   /**
-   * Replaces one member of the Raft group. The controller server executes it.
+   * Replaces one member of the Raft group, or with an empty {@code oldId} adds one. The controller
+   * server executes it.
    *
    * @param raftAddress the new controller's address for other controllers
    * @param pollAddress the new controller's address for nodes

@@ -403,9 +403,15 @@ final class RpcFilter {
     if (voter.testFilter(filter -> filter.allowsGroup(sender.groupId()))) {
       DivisionInfo info = voter.getDivision().getInfo();
       FilteredLogAppender appender = findAppender(RaftPeerId.valueOf(sender.id()));
-      if (info.isLeader() && info.getCurrentTerm() < query.fenceTerm() - 1) {
-        // The sender has seen a later term, so its filter refuses this leader.
-        advanceTerm(voter, RaftPeerId.valueOf(sender.id()), query.fenceTerm());
+      long senderTerm = Math.max(sender.term(), query.fenceTerm() - 1);
+      if (info.isLeader() && info.getCurrentTerm() < senderTerm) {
+        // The sender refuses this leader, and Ratis ignores the term in a joining member's replies.
+        // Two controllers that wait to join reach such a term by fencing each other.
+        boolean isSenderListed = voter.getMembership().listIds().contains(sender.id());
+        advanceTerm(
+            voter,
+            isSenderListed ? RaftPeerId.valueOf(sender.id()) : voter.getListedId(),
+            senderTerm + 1);
       } else if (info.isLeader() && appender != null) {
         appender.rewindFollower(sender.lastEntry());
       } else if (info.getLeaderId() == null && info.getCurrentTerm() < query.fenceTerm()) {

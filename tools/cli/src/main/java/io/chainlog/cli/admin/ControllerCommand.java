@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code chainlog controller}. */
 @Command(
-    description = "Run, replace and restore controllers.",
+    description = "Run, add, replace and restore controllers.",
     subcommands = ControllerCommand.Run.class)
 public final class ControllerCommand {
   @Command(name = "run", description = "Run a controller in the foreground.", sortOptions = false)
@@ -36,6 +36,15 @@ public final class ControllerCommand {
     void runServer(Settings settings) throws IOException {
       ControllerMain.runController(settings, ControllerInstrumentation.NONE);
     }
+  }
+
+  @Command(name = "add", description = "Add a new controller that is running to the group.")
+  void addController(
+      @Parameters(paramLabel = "ID=HOST:POLL_PORT:RAFT_PORT") String controller,
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    replaceController(/* oldId= */ "", controller, change, connection, output);
   }
 
   @Command(name = "replace", description = "Replace a controller with a new one that is running.")
