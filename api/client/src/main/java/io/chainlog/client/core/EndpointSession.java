@@ -1,12 +1,13 @@
 package io.chainlog.client.core;
 
+import static io.chainlog.client.core.PendingRequests.CONNECTION_CORRELATION_ID;
+
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.FrameFormat;
 import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
-import io.netty.util.collection.IntObjectHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -14,26 +15,20 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's successive connections to one address: correlation of responses, the round-trip
- * estimate, reconnection backoff, and detection of silence. Nothing is sent before the node has
- * shown that it belongs to the expected cluster.
+ * One client's successive connections to one address. Nothing is sent before the node has shown
+ * that it belongs to the expected cluster.
  *
- * <p>A silent connection is closed only when its replacement has succeeded or failed. If it
- * responds first, as after a short outage of the network, nothing is resent and no handshake is
- * completed.
+ * <ul>
+ *   <li>Closed, with neither {@code connection} nor {@code handshake}: becomes connecting when an
+ *       operation needs it and the backoff of its {@link ConnectionHistory} has ended.
+ *   <li>Connecting, with only {@code handshake}: becomes ready, or closed.
+ *   <li>Ready, with only {@code connection}: becomes closed, or replacing when its {@link
+ *       SilenceDetector} expires.
+ *   <li>Replacing, with both: becomes ready on whichever responds first, or closed. After a short
+ *       outage of the network that is the old one, so nothing is resent.
+ * </ul>
  */
 final class EndpointSession extends PendingOperation implements Handshake.Listener {
-  private static final int CONNECTION_CORRELATION_ID = 0;
-  private static final long RECONNECT_BASE_NANOS = 10_000_000;
-  private static final long RECONNECT_MAX_NANOS = 1_000_000_000;
-  private static final int MAX_SILENCE_DOUBLINGS = 4;
-
-  /** The failure count whose backoff, 40 to 80 ms, outlasts the failover of a crashed head. */
-  private static final int FAILOVER_FAILURE_COUNT = 3;
-
-  /** The upload time of a byte at 16 kbit/s. */
-  private static final long SLOWEST_NANOS_PER_BYTE = 500_000;
-
   private static final ResponseHandler PONG_HANDLER =
       new ResponseHandler() {
         @Override
@@ -47,77 +42,28 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   private final SessionPool pool;
   private final String address;
   private final RoundTripEstimator roundTrips = new RoundTripEstimator();
-  private final IntObjectHashMap<ResponseHandler> handlers = new IntObjectHashMap<>(4);
+  private final PendingRequests requests = new PendingRequests();
   private final Set<PendingOperation> waiters = new LinkedHashSet<>(2);
-
   private final StreamDeclarations declarations = new StreamDeclarations(this);
-
-  /** Up to an eighth of the silence timeout, so that clients do not all reconnect at once. */
-  private final long silenceJitterNanos;
+  private final EndpointIdentity identity;
+  private final ConnectionHistory history;
+  private final SilenceDetector silence;
 
   /** The connection that the node has welcomed. */
   private @Nullable Connection connection;
 
-  /** The next connection, which exists beside {@code connection} only while that one is silent. */
   private @Nullable Handshake handshake;
-
-  private @Nullable ChainlogException lastFailure;
-  private boolean hasHandshakeFailed;
-  private long failedHandshakeStartNanos;
-
-  /** The credential of the latest handshake. */
-  private String credential = "";
-
-  private String rejectedCredential = "";
-
-  /** The first of the consecutive rejections of {@code rejectedCredential}. */
-  private long rejectionStartNanos;
-
-  private boolean hasBeenReady;
-  private String nodeId = "";
-  private long clusterId;
-  private ProtocolOptions options = ProtocolOptions.RELEASE_1_1;
-
-  /** The highest topic generation that this address has shown. */
-  private long topicGeneration;
-
-  /** Whether a handshake has shown a lower one since the last probe started. */
-  private boolean hasGenerationFallen;
-
-  private @Nullable RollbackProbe rollbackProbe;
-  private int lastCorrelationId;
-  private int longPollCount;
-
-  /** Connections that ended since the last response to a request. */
-  private int failureCount;
-
-  /** Connections that were replaced as silent since then; a slow link needs a longer timeout. */
-  private int silenceCount;
-
-  /** The end of the backoff after {@code lastFailure}. */
-  private long reconnectNanos;
-
-  private long lastReceiveNanos;
 
   /** The correlation id of the response that has arrived in part, or 0. */
   private int partialCorrelationId;
-
-  /** The time of the last received bytes, or of a later request that found none outstanding. */
-  private long silenceStartNanos;
-
-  /** The size of the largest append since no response was outstanding. */
-  private int largestAppendBytes;
-
-  private boolean isProbed;
-  private boolean isProbeExtended;
-  private long handshakeStartNanos;
-  private long probeDeadlineNanos;
 
   EndpointSession(CoreContext context, SessionPool pool, String address) {
     this.context = context;
     this.pool = pool;
     this.address = address;
-    silenceJitterNanos = context.random.nextLong(context.options.getSilenceTimeoutNanos() / 8);
+    identity = new EndpointIdentity(context, address);
+    history = new ConnectionHistory(context);
+    silence = new SilenceDetector(pool, roundTrips);
   }
 
   String getAddress() {
@@ -126,7 +72,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   /** Returns the cluster id of the last handshake, or 0. */
   long getClusterId() {
-    return clusterId;
+    return identity.getClusterId();
   }
 
   /**
@@ -134,18 +80,12 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
    * once had. If that is possible, it asks the node about {@code topic} for a later call.
    */
   boolean detectRollback(String topic) {
-    if (hasGenerationFallen && (rollbackProbe == null || rollbackProbe.isInconclusive())) {
-      hasGenerationFallen = false;
-      rollbackProbe =
-          new RollbackProbe(
-              context, address, createHello(ProtocolOptions.RELEASE_1_1), topic, topicGeneration);
-    }
-    return rollbackProbe != null && rollbackProbe.isRolledBack();
+    return identity.detectRollback(topic, createHello(ProtocolOptions.RELEASE_1_1));
   }
 
   /** Returns the options that the node granted in the last handshake. */
   ProtocolOptions getOptions() {
-    return options;
+    return identity.getOptions();
   }
 
   boolean isReady() {
@@ -157,36 +97,23 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   }
 
   boolean isProbed() {
-    return isProbed && connection != null && isResponseOwed();
+    return silence.isProbed() && connection != null && requests.isResponseOwed();
   }
 
-  /** Returns whether the last connection ended before it was ready. */
-  boolean hasHandshakeFailed() {
-    return hasHandshakeFailed;
-  }
-
-  /**
-   * Returns whether the last handshake has failed, and is no older than the first rejection at
-   * {@code rejecting}. An older one may have had another credential, or met a node that was down.
-   */
-  boolean confirmsRejection(EndpointSession rejecting) {
-    return hasHandshakeFailed && failedHandshakeStartNanos - rejecting.rejectionStartNanos >= 0;
-  }
-
-  /** Returns whether the last connection ended with a rejected credential or certificate. */
-  boolean isRejected() {
-    return isRejection(lastFailure);
+  ConnectionHistory getHistory() {
+    return history;
   }
 
   /** Returns why the last connection ended, or null once another one is ready. */
   @Nullable ChainlogException getLastFailure() {
-    return lastFailure;
+    return history.getLastFailure();
   }
 
   /**
    * Returns the failure, such as a rejected credential, that makes waiting for this node useless.
    */
   @Nullable ChainlogException getFatalFailure() {
+    ChainlogException lastFailure = history.getLastFailure();
     return handshake == null && lastFailure != null && !lastFailure.getErrorCode().isRetryable()
         ? lastFailure
         : null;
@@ -194,14 +121,13 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   /** Returns the time until {@link #ensureReady} would connect, if the session is in backoff. */
   long getBackoffNanos(long nowNanos) {
-    return handshake == null && lastFailure != null && reconnectNanos - nowNanos > 0
-        ? reconnectNanos - nowNanos
-        : Long.MAX_VALUE;
+    long backoffNanos = history.getBackoffNanos(nowNanos);
+    return handshake == null && backoffNanos > 0 ? backoffNanos : Long.MAX_VALUE;
   }
 
   /** Returns for how long the node has owed a response and sent nothing. */
   long getSilenceNanos(long nowNanos) {
-    return isResponseOwed() ? nowNanos - silenceStartNanos : 0;
+    return requests.isResponseOwed() ? silence.getSilenceNanos(nowNanos) : 0;
   }
 
   /**
@@ -210,12 +136,12 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   boolean isReceiving(int correlationId, long maxAgeNanos, long nowNanos) {
     return correlationId != CONNECTION_CORRELATION_ID
         && correlationId == partialCorrelationId
-        && nowNanos - lastReceiveNanos < maxAgeNanos;
+        && silence.hasReceivedWithin(maxAgeNanos, nowNanos);
   }
 
   /** Like {@link #isReceiving}, for any request but a subscription, whose responses have no end. */
   boolean isReceivingFinalResponse(long maxAgeNanos, long nowNanos) {
-    ResponseHandler handler = handlers.get(computeHandlerKey(partialCorrelationId));
+    ResponseHandler handler = requests.findHandler(partialCorrelationId);
     return (handler == null || !handler.isStreaming())
         && isReceiving(partialCorrelationId, maxAgeNanos, nowNanos);
   }
@@ -226,7 +152,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
    */
   void abortAbandonedResponse() {
     if (partialCorrelationId != CONNECTION_CORRELATION_ID
-        && !handlers.containsKey(computeHandlerKey(partialCorrelationId))) {
+        && requests.findHandler(partialCorrelationId) == null) {
       closeConnection(
           createFailure(ErrorCode.UNAVAILABLE, "a request timed out behind an abandoned response"));
     }
@@ -253,7 +179,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     if (isReady()) {
       return true;
     }
-    if (handshake == null && (lastFailure == null || nowNanos - reconnectNanos >= 0)) {
+    if (handshake == null && history.getBackoffNanos(nowNanos) <= 0) {
       startHandshake();
       context.operations.listOperation(this, nowNanos, Handshake.GRACE_NANOS);
     }
@@ -271,8 +197,8 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     if (!ensureReady(null, nowNanos)) {
       return false;
     }
-    boolean isResponsive = nowNanos - lastReceiveNanos < maxAgeNanos;
-    if (!isResponsive && !isResponseOwed()) {
+    boolean isResponsive = silence.hasReceivedWithin(maxAgeNanos, nowNanos);
+    if (!isResponsive && !requests.isResponseOwed()) {
       sendRequest(new Request.Ping(addHandler(PONG_HANDLER, nowNanos)));
     }
     return isResponsive;
@@ -280,37 +206,25 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   /** Returns the correlation id, never 0, of the request that the caller sends next. */
   int addHandler(ResponseHandler handler, long nowNanos) {
-    if (handler.isLongPoll()) {
-      longPollCount++;
-    } else if (!isResponseOwed()) {
-      silenceStartNanos = nowNanos;
-      largestAppendBytes = 0;
-      isProbed = false;
-      context.operations.listOperation(this, nowNanos, getSilenceTimeoutNanos() / 3);
+    if (!handler.isLongPoll() && !requests.isResponseOwed()) {
+      silence.startWait(nowNanos);
+      context.operations.listOperation(this, nowNanos, silence.getProbeDelayNanos(nowNanos));
     }
-    int correlationId = allocateCorrelationId();
-    handlers.put(computeHandlerKey(correlationId), handler);
-    return correlationId;
+    return requests.addHandler(handler);
   }
 
   void removeHandler(int correlationId) {
-    ResponseHandler handler = handlers.remove(computeHandlerKey(correlationId));
-    if (handler != null && handler.isLongPoll()) {
-      longPollCount--;
-    }
+    requests.removeHandler(correlationId);
   }
 
   /** Returns an unused correlation id. Without a handler, any response to it is ignored. */
   int allocateCorrelationId() {
-    do {
-      lastCorrelationId = lastCorrelationId == Integer.MAX_VALUE ? 1 : lastCorrelationId + 1;
-    } while (handlers.containsKey(computeHandlerKey(lastCorrelationId)));
-    return lastCorrelationId;
+    return requests.allocateCorrelationId();
   }
 
   void sendRequest(Request request) {
     if (request instanceof Request.Append append) {
-      largestAppendBytes = Math.max(largestAppendBytes, append.entry().length);
+      silence.recordAppend(append.entry().length);
     }
     Objects.requireNonNull(connection).sendRequest(request);
   }
@@ -338,42 +252,15 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     if (connection == null && handshake == null) {
       return;
     }
-    reconnectNanos = context.getNowNanos();
-    // A connection that worked is replaced at once, because the node is usually still there.
-    if (failureCount > 0 || connection == null || !cause.getErrorCode().isRetryable()) {
-      reconnectNanos += computeBackoffNanos();
-    }
-    hasHandshakeFailed = connection == null;
-    failedHandshakeStartNanos = handshakeStartNanos;
-    if (isRejection(cause)) {
-      recordRejection(hasHandshakeFailed ? handshakeStartNanos : context.getNowNanos());
-    }
+    history.recordFailure(cause, isReady());
     closeSockets();
-    lastFailure = cause;
-    failureCount++;
-    List<ResponseHandler> lostHandlers = List.copyOf(handlers.values());
-    handlers.clear();
-    longPollCount = 0;
-    lostHandlers.forEach(handler -> handler.handleConnectionLoss(cause));
+    requests.removeAllHandlers().forEach(handler -> handler.handleConnectionLoss(cause));
     runWaiters();
-  }
-
-  /**
-   * Delays the next connection, because the node has probably crashed and a new route is imminent.
-   */
-  void deferReconnection() {
-    failureCount = Math.max(failureCount, FAILOVER_FAILURE_COUNT);
-    reconnectNanos = context.getNowNanos() + computeBackoffNanos();
-  }
-
-  void cancelBackoff() {
-    failureCount = 0;
-    reconnectNanos = context.getNowNanos();
   }
 
   /** Closes the connection or ends its handshake, unless a request or an operation needs it. */
   void closeIfUnused() {
-    if (handlers.isEmpty() && waiters.isEmpty()) {
+    if (requests.isEmpty() && waiters.isEmpty()) {
       closeSockets();
     }
   }
@@ -384,36 +271,24 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   @Override
   long advanceState(long nowNanos) {
-    long timeoutNanos = getSilenceTimeoutNanos();
     if (handshake != null) {
-      return handshake.advanceState(timeoutNanos, nowNanos);
+      return handshake.advanceState(silence.getTimeoutNanos(), nowNanos);
     }
-    if (connection == null || !isResponseOwed()) {
+    if (connection == null || !requests.isResponseOwed()) {
       return IDLE;
     }
-    if (!isProbed) {
-      long silenceNanos = nowNanos - silenceStartNanos;
-      if (silenceNanos < timeoutNanos / 3) {
-        return timeoutNanos / 3 - silenceNanos;
+    if (!silence.isProbed()) {
+      long probeDelayNanos = silence.getProbeDelayNanos(nowNanos);
+      if (probeDelayNanos > 0) {
+        return probeDelayNanos;
       }
-      // The rest of the timeout counts from the probe, so a pause of this process closes nothing.
-      isProbed = true;
-      isProbeExtended = false;
-      probeDeadlineNanos = nowNanos + timeoutNanos - timeoutNanos / 3;
-      if (silenceCount > 0 || getRoundTrips().isSlowLink()) {
-        probeDeadlineNanos += largestAppendBytes * SLOWEST_NANOS_PER_BYTE;
-      }
+      silence.startProbe(getRoundTrips().isSlowLink(), nowNanos);
       sendRequest(new Request.Ping(allocateCorrelationId()));
     }
-    if (probeDeadlineNanos - nowNanos <= 0 && !isProbeExtended && pool.countProbedSessions() > 1) {
-      // Several silent nodes indicate an outage of this client's network, which TCP survives.
-      isProbeExtended = true;
-      probeDeadlineNanos += timeoutNanos;
+    long remainingNanos = silence.checkProbe(nowNanos);
+    if (remainingNanos > 0) {
+      return remainingNanos;
     }
-    if (probeDeadlineNanos - nowNanos > 0) {
-      return probeDeadlineNanos - nowNanos;
-    }
-    silenceCount++;
     startHandshake();
     return Handshake.GRACE_NANOS;
   }
@@ -425,28 +300,28 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   @Override
   public void handleFirstResponse(Connection opened, Response response) {
-    ChainlogException failure =
-        response instanceof Response.Welcome welcome
-            ? checkWelcome(welcome)
-            : createFailure(response);
-    if (failure != null) {
-      closeConnection(failure);
+    if (!(response instanceof Response.Welcome welcome)) {
+      closeConnection(createFailure(response));
+      return;
+    }
+    String mismatch = identity.checkWelcome(welcome);
+    if (mismatch != null) {
+      closeConnection(createFailure(ErrorCode.UNAVAILABLE, mismatch));
       return;
     }
     handshake = null;
-    lastReceiveNanos = context.getNowNanos();
-    if (hasBeenReady) {
-      pool.handleReconnection(address, lastReceiveNanos - handshakeStartNanos, lastReceiveNanos);
+    long nowNanos = context.getNowNanos();
+    if (history.hasBeenReady()) {
+      pool.handleReconnection(address, nowNanos - history.getHandshakeStartNanos(), nowNanos);
     }
-    hasBeenReady = true;
     if (connection != null) {
-      long silenceMs = (lastReceiveNanos - silenceStartNanos) / 1_000_000;
+      long silenceMs = silence.getSilenceNanos(nowNanos) / 1_000_000;
       closeConnection(createFailure(ErrorCode.UNAVAILABLE, "no response for " + silenceMs + " ms"));
     }
     connection = opened;
-    declarations.recordConnection((Response.Welcome) response);
-    hasHandshakeFailed = false;
-    lastFailure = null;
+    silence.recordReceivedBytes(nowNanos);
+    declarations.recordConnection(welcome);
+    history.recordWelcome();
     context.hasReachedCluster = true;
     scheduleIdleCheck(opened);
     runWaiters();
@@ -470,10 +345,8 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   @Override
   public void handlePartialResponse(int correlationId) {
-    lastReceiveNanos = context.getNowNanos();
-    silenceStartNanos = lastReceiveNanos;
+    silence.recordReceivedBytes(context.getNowNanos());
     partialCorrelationId = correlationId;
-    isProbed = false;
     cancelHandshake();
   }
 
@@ -486,33 +359,20 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   @Override
   public String toString() {
-    return nodeId.isEmpty() ? "node at " + address : "node " + nodeId + " at " + address;
-  }
-
-  private boolean isResponseOwed() {
-    return handlers.size() > longPollCount;
-  }
-
-  private void recordRejection(long timeNanos) {
-    if (!isRejected() || !credential.equals(rejectedCredential)) {
-      rejectionStartNanos = timeNanos;
-    }
-    rejectedCredential = credential;
-  }
-
-  private static boolean isRejection(@Nullable ChainlogException failure) {
-    return failure != null && failure.getErrorCode() == ErrorCode.UNAUTHENTICATED;
+    return identity.toString();
   }
 
   private void startHandshake() {
-    credential = pool.getCredential();
-    handshakeStartNanos = context.getNowNanos();
+    history.recordHandshakeStart(pool.getCredential());
     handshake = new Handshake(context, address, createHello(ProtocolOptions.ALL), this);
   }
 
   private Request.Hello createHello(ProtocolOptions requested) {
     return new Request.Hello(
-        CONNECTION_CORRELATION_ID, FrameFormat.PROTOCOL_VERSION, credential, requested);
+        CONNECTION_CORRELATION_ID,
+        FrameFormat.PROTOCOL_VERSION,
+        history.getCredential(),
+        requested);
   }
 
   private void cancelHandshake() {
@@ -531,68 +391,22 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     }
   }
 
-  private long computeBackoffNanos() {
-    return context.computeBackoffNanos(RECONNECT_BASE_NANOS, failureCount, RECONNECT_MAX_NANOS);
-  }
-
-  private long getSilenceTimeoutNanos() {
-    long roundTripNanos =
-        Math.max(roundTrips.getTimeoutNanos(), context.roundTrips.getTimeoutNanos());
-    long timeoutNanos = context.options.getSilenceTimeoutNanos() + 3 * roundTripNanos;
-    return (timeoutNanos << Math.min(silenceCount, MAX_SILENCE_DOUBLINGS)) + silenceJitterNanos;
-  }
-
-  /** A bijection. The map probes linearly, and a removal among consecutive keys scans them all. */
-  private static int computeHandlerKey(int correlationId) {
-    return Integer.reverse(correlationId * 0x9E3779B9);
-  }
-
   private void runWaiters() {
     List<PendingOperation> resumed = List.copyOf(waiters);
     waiters.clear();
     resumed.forEach(context.operations::runOperation);
   }
 
-  /** Returns why the node must not be used, or null. */
-  private @Nullable ChainlogException checkWelcome(Response.Welcome welcome) {
-    nodeId = welcome.nodeId();
-    options = welcome.options();
-    clusterId = welcome.clusterId();
-    context.clusterId.compareAndSet(0, clusterId);
-    if (clusterId == 0) {
-      return createFailure(ErrorCode.UNAVAILABLE, "it has not joined a cluster yet");
-    }
-    if (clusterId != context.clusterId.get()) {
-      return createFailure(
-          ErrorCode.UNAVAILABLE,
-          "it belongs to clusterId=%d, expected clusterId=%d"
-              .formatted(clusterId, context.clusterId.get()));
-    }
-    long generation =
-        context.topicGeneration.accumulateAndGet(welcome.topicGeneration(), Math::max);
-    hasGenerationFallen = welcome.topicGeneration() < topicGeneration;
-    if (!hasGenerationFallen) {
-      topicGeneration = welcome.topicGeneration();
-      rollbackProbe = null;
-    }
-    return welcome.topicGeneration() < generation
-        ? createFailure(
-            ErrorCode.UNAVAILABLE,
-            "it has topicGeneration=%d, expected topicGeneration=%d"
-                .formatted(welcome.topicGeneration(), generation))
-        : null;
-  }
-
   /** Closes a connection that has had no request for one to two idle timeouts. */
   private void scheduleIdleCheck(Connection checked) {
-    int previousCorrelationId = lastCorrelationId;
+    int previousCorrelationId = requests.getLastCorrelationId();
     context.scheduler.schedule(
         pool.getIdleTimeoutNanos(),
         () -> {
           if (!checked.equals(connection)) {
             return;
           }
-          if (handlers.isEmpty() && lastCorrelationId == previousCorrelationId) {
+          if (requests.isEmpty() && requests.getLastCorrelationId() == previousCorrelationId) {
             closeSockets();
           } else {
             scheduleIdleCheck(checked);
@@ -601,12 +415,12 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   }
 
   private void dispatchResponse(Response response) {
-    ResponseHandler handler = handlers.get(computeHandlerKey(response.correlationId()));
+    ResponseHandler handler = requests.findHandler(response.correlationId());
     if (handler == null) {
       return;
     }
-    failureCount = 0;
-    silenceCount = 0;
+    history.recordResponse();
+    silence.recordResponse();
     if (!handler.isStreaming()) {
       removeHandler(response.correlationId());
     }

@@ -229,7 +229,9 @@ final class Query<T extends Response> extends PendingOperation {
   private void handleConnectFailure(
       EndpointSession session, ChainlogException failure, long nowNanos) {
     CachedRoute log = target.log();
-    if (log != null && target.preference() == Preference.HEAD && session.isRejected()) {
+    if (log != null
+        && target.preference() == Preference.HEAD
+        && session.getHistory().isRejected()) {
       if (pool.confirmFatalFailure(session, log, this, nowNanos) != null) {
         failQuery(failure);
       } else {

@@ -36,7 +36,7 @@ final class RoutePoll extends PendingOperation implements ResponseHandler {
 
   /** Returns whether the node has refused this poll or its last handshake has failed. */
   boolean hasFailed() {
-    return !isHeld() && (refusalCount > 0 || session.hasHandshakeFailed());
+    return !isHeld() && (refusalCount > 0 || session.getHistory().hasHandshakeFailed());
   }
 
   /** Sends the poll unless the node holds it or has refused it recently. Connects if necessary. */

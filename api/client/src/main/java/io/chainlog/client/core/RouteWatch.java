@@ -155,7 +155,7 @@ final class RouteWatch {
   /** Tells a follower that {@code head} is late, and returns whether it did. */
   boolean reportHead(EndpointSession head, long waitedNanos) {
     // In a tie the head is only late, which moves none that serves other clients.
-    int rejectionMargin = head.isRejected() ? computeRejectionMargin() : 0;
+    int rejectionMargin = head.getHistory().isRejected() ? computeRejectionMargin() : 0;
     if (rejectionMargin > 0) {
       return false;
     }
@@ -187,7 +187,7 @@ final class RouteWatch {
       EndpointSession node = pool.getSession(address);
       if (node.ensureReady(null, context.getNowNanos())) {
         rejectionMargin--;
-      } else if (node.isRejected() || node.getLastFailure() == null) {
+      } else if (node.getHistory().isRejected() || node.getLastFailure() == null) {
         // A first handshake may still end as a rejection.
         rejectionMargin++;
       }
@@ -239,7 +239,7 @@ final class RouteWatch {
 
   void handleConnectionLoss(EndpointSession session) {
     if (!isForReads && session.getAddress().equals(headAddress) && findWatchingFollower() != null) {
-      session.deferReconnection();
+      session.getHistory().deferReconnection();
     }
     scheduleRenewal();
   }

@@ -65,7 +65,9 @@ final class SessionPool {
     for (String address : log.getAddresses()) {
       EndpointSession member = getSession(address);
       if (!member.equals(session)) {
-        isConfirmed &= !member.ensureReady(waiter, nowNanos) && member.confirmsRejection(session);
+        isConfirmed &=
+            !member.ensureReady(waiter, nowNanos)
+                && member.getHistory().confirmsRejection(session.getHistory());
       }
     }
     return isConfirmed ? failure : null;
@@ -147,7 +149,7 @@ final class SessionPool {
   void dropConnections() {
     var cause = new ChainlogException(ErrorCode.UNAVAILABLE, "the client closed its connections");
     List.copyOf(sessions.values()).forEach(session -> session.closeConnection(cause));
-    sessions.values().forEach(EndpointSession::cancelBackoff);
+    sessions.values().forEach(session -> session.getHistory().cancelBackoff());
   }
 
   void close() {

@@ -1,0 +1,111 @@
+package io.chainlog.client.core;
+
+/**
+ * Decides when a connection that owes a response is silent. After a third of the timeout without a
+ * byte the session pings the node. The rest counts from that ping, so a pause of this process
+ * closes nothing.
+ */
+final class SilenceDetector {
+  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+
+  /** The upload time of a byte at 16 kbit/s. */
+  private static final long SLOWEST_NANOS_PER_BYTE = 500_000;
+
+  private final CoreContext context;
+  private final SessionPool pool;
+  private final RoundTripEstimator roundTrips;
+
+  /** Up to an eighth of the timeout, so that clients do not all reconnect at once. */
+  private final long jitterNanos;
+
+  /** Silences since the last response to a request; a slow link needs a longer timeout. */
+  private int silenceCount;
+
+  private long lastReceiveNanos;
+
+  /** The time of the last received bytes, or of a later request that found none outstanding. */
+  private long silenceStartNanos;
+
+  /** The size of the largest append since no response was outstanding. */
+  private int largestAppendBytes;
+
+  private boolean isProbed;
+  private boolean isProbeExtended;
+  private long probeDeadlineNanos;
+
+  SilenceDetector(SessionPool pool, RoundTripEstimator roundTrips) {
+    this.context = pool.getContext();
+    this.pool = pool;
+    this.roundTrips = roundTrips;
+    jitterNanos = context.random.nextLong(context.options.getSilenceTimeoutNanos() / 8);
+  }
+
+  boolean isProbed() {
+    return isProbed;
+  }
+
+  long getSilenceNanos(long nowNanos) {
+    return nowNanos - silenceStartNanos;
+  }
+
+  boolean hasReceivedWithin(long maxAgeNanos, long nowNanos) {
+    return nowNanos - lastReceiveNanos < maxAgeNanos;
+  }
+
+  long getTimeoutNanos() {
+    long roundTripNanos =
+        Math.max(roundTrips.getTimeoutNanos(), context.roundTrips.getTimeoutNanos());
+    long timeoutNanos = context.options.getSilenceTimeoutNanos() + 3 * roundTripNanos;
+    return (timeoutNanos << Math.min(silenceCount, MAX_TIMEOUT_DOUBLINGS)) + jitterNanos;
+  }
+
+  /** Records a request that found no response outstanding. */
+  void startWait(long nowNanos) {
+    silenceStartNanos = nowNanos;
+    largestAppendBytes = 0;
+    isProbed = false;
+  }
+
+  void recordAppend(int byteCount) {
+    largestAppendBytes = Math.max(largestAppendBytes, byteCount);
+  }
+
+  void recordReceivedBytes(long nowNanos) {
+    lastReceiveNanos = nowNanos;
+    silenceStartNanos = nowNanos;
+    isProbed = false;
+  }
+
+  /** Records a response that had a handler. */
+  void recordResponse() {
+    silenceCount = 0;
+  }
+
+  /** Returns the time until {@link #startProbe} is due, which is 0 or less if it is now. */
+  long getProbeDelayNanos(long nowNanos) {
+    return getTimeoutNanos() / 3 - getSilenceNanos(nowNanos);
+  }
+
+  void startProbe(boolean isSlowLink, long nowNanos) {
+    long timeoutNanos = getTimeoutNanos();
+    isProbed = true;
+    isProbeExtended = false;
+    probeDeadlineNanos = nowNanos + timeoutNanos - timeoutNanos / 3;
+    if (silenceCount > 0 || isSlowLink) {
+      probeDeadlineNanos += largestAppendBytes * SLOWEST_NANOS_PER_BYTE;
+    }
+  }
+
+  /** Returns the time that the probe has left. At 0 or less, it counts the connection as silent. */
+  long checkProbe(long nowNanos) {
+    if (probeDeadlineNanos - nowNanos <= 0 && !isProbeExtended && pool.countProbedSessions() > 1) {
+      // Several silent nodes indicate an outage of this client's network, which TCP survives.
+      isProbeExtended = true;
+      probeDeadlineNanos += getTimeoutNanos();
+    }
+    if (probeDeadlineNanos - nowNanos <= 0) {
+      silenceCount++;
+    }
+    return probeDeadlineNanos - nowNanos;
+  }
+}
