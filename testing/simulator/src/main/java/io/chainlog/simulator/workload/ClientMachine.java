@@ -25,6 +25,7 @@ public final class ClientMachine {
   private final ClientGroup group;
   private final List<ClientLink> links = new ArrayList<>();
   private int connectionCount;
+  private long controlRequestCount;
 
   public ClientMachine(SimulatedCluster cluster, String name, Duration appendTimeout) {
     this.cluster = cluster;
@@ -61,6 +62,11 @@ public final class ClientMachine {
     return connectionCount;
   }
 
+  /** Returns the number of its lateness reports and pings. */
+  public long getControlRequestCount() {
+    return controlRequestCount;
+  }
+
   public void resetAllConnections() {
     List.copyOf(links).forEach(ClientLink::resetConnection);
     links.removeIf(ClientLink::isClosed);
@@ -88,6 +94,9 @@ public final class ClientMachine {
     return new Connection() {
       @Override
       public void sendRequest(Request request) {
+        if (request instanceof Request.ReportLateAppend || request instanceof Request.Ping) {
+          controlRequestCount++;
+        }
         link.sendRequest(request);
       }
 

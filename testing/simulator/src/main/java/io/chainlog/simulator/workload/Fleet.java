@@ -16,6 +16,7 @@ public final class Fleet {
    *
    * @param maxWaitMs of the appends that were acknowledged in it
    * @param backlogCount the appends without a result at its end
+   * @param controlRequestCount the lateness reports and pings
    * @param busyNanos the processor time of all nodes
    */
   public record Period(
@@ -24,6 +25,7 @@ public final class Fleet {
       long backlogCount,
       long resendCount,
       long connectionCount,
+      long controlRequestCount,
       long epochCount,
       long busyNanos) {}
 
@@ -55,6 +57,7 @@ public final class Fleet {
     epochCount = 0;
     long resendCount = countResends();
     long connectionCount = countConnections();
+    long controlRequestCount = countControlRequests();
     long busyNanos = sumBusyNanos();
     long durationNanos = EventLoop.convertMillis(durationMs);
     scheduleAppend(appendsPerSecond, loop.getNowNanos() + durationNanos);
@@ -65,6 +68,7 @@ public final class Fleet {
         devices.stream().mapToLong(Device::getPendingCount).sum(),
         countResends() - resendCount,
         countConnections() - connectionCount,
+        countControlRequests() - controlRequestCount,
         epochCount,
         sumBusyNanos() - busyNanos);
   }
@@ -114,6 +118,10 @@ public final class Fleet {
 
   private long countConnections() {
     return machines.stream().mapToLong(ClientMachine::getConnectionCount).sum();
+  }
+
+  private long countControlRequests() {
+    return machines.stream().mapToLong(ClientMachine::getControlRequestCount).sum();
   }
 
   private long sumBusyNanos() {
