@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.controller.retention.RetentionRules;
 import io.chainlog.controller.state.Change;
@@ -33,6 +34,9 @@ final class ChangeLogger {
               admin.revision(),
               admin.credentialId(),
               admin.request());
+      case Change.PutGateways put ->
+          LOGGER.info(
+              "Gateways: {}", put.gateways().stream().map(GatewayDescriptor::gatewayId).toList());
       default -> {}
     }
   }

@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.cluster.GatewayPoll;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.admin.AdminCall;
@@ -60,15 +61,8 @@ public final class ControllerCore {
       leadership.handlePoll(connection, poll);
       return;
     }
-    redirectedConnections.add(connection);
     List<ControllerStatus> controllers = environment.getControllers();
-    String leaderAddress =
-        controllers.stream()
-            .filter(ControllerStatus::leader)
-            .map(ControllerStatus::address)
-            .findFirst()
-            .orElse("");
-    connection.sendReply(new PollReply.NotLeader(leaderAddress));
+    String leaderAddress = redirectConnection(connection, controllers);
     int rank =
         controllers.stream()
             .filter(controller -> !controller.leader())
@@ -82,6 +76,29 @@ public final class ControllerCore {
       LOGGER.warn("Most nodes get no answer from leader={}; starting an election", leaderAddress);
       environment.startElection();
     }
+  }
+
+  /** Answers nothing before the first commit or during a halt; the gateway repeats its poll. */
+  public void handleGatewayPoll(PollConnection connection, GatewayPoll poll) {
+    requestCounts.countPoll();
+    if (leadership != null) {
+      leadership.handleGatewayPoll(connection, poll);
+    } else {
+      redirectConnection(connection, environment.getControllers());
+    }
+  }
+
+  /** Returns the leader's address, or an empty string. */
+  private String redirectConnection(PollConnection connection, List<ControllerStatus> controllers) {
+    redirectedConnections.add(connection);
+    String leaderAddress =
+        controllers.stream()
+            .filter(ControllerStatus::leader)
+            .map(ControllerStatus::address)
+            .findFirst()
+            .orElse("");
+    connection.sendReply(new PollReply.NotLeader(leaderAddress));
+    return leaderAddress;
   }
 
   public void handleConnectionClose(PollConnection connection) {

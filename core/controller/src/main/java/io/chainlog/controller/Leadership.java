@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.cluster.GatewayPoll;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
@@ -22,6 +23,7 @@ import io.chainlog.controller.admin.TopicOperations;
 import io.chainlog.controller.retention.ClockEstimator;
 import io.chainlog.controller.retention.RecordedTimeTracker;
 import io.chainlog.controller.retention.RetentionRules;
+import io.chainlog.controller.session.GatewayRegistry;
 import io.chainlog.controller.session.NodeRegistry;
 import io.chainlog.controller.session.PollConnection;
 import io.chainlog.controller.session.PublishedState;
@@ -88,6 +90,9 @@ final class Leadership {
   /** Null until the leadership has started. */
   private @Nullable Reconciler reconciler;
 
+  /** Null until the leadership has started, and while it is halted. */
+  private @Nullable GatewayRegistry gateways;
+
   /** Operators and the reconciler alternate, so that neither starves the other. */
   private boolean isOperatorTurn;
 
@@ -150,6 +155,13 @@ final class Leadership {
     decideNext(nowMs);
   }
 
+  void handleGatewayPoll(PollConnection connection, GatewayPoll poll) {
+    long nowMs = readClockMs();
+    if (gateways != null) {
+      gateways.handlePoll(connection, poll, nowMs);
+    }
+  }
+
   private void recordPoll(PollConnection connection, Poll received, long nowMs) {
     Poll poll = received.omitReplicas(state::isLogDeleted);
     NodeIdentity identity = poll.node().identity();
@@ -202,6 +214,11 @@ final class Leadership {
     } else if (!guard.isHalted() && registry.isRevoked()) {
       replaceHaltedReconciler(nowMs);
     }
+    if (guard.isHalted()) {
+      gateways = null;
+    } else if (gateways == null) {
+      gateways = new GatewayRegistry(state, published, nowMs);
+    }
   }
 
   /** No process registers during a halt, so the table's addresses may be those of an original. */
@@ -212,6 +229,9 @@ final class Leadership {
 
   void handleConnectionClose(PollConnection connection) {
     earlyPolls.values().removeIf(early -> early.connection().equals(connection));
+    if (gateways != null) {
+      gateways.handleConnectionClose(connection, readClockMs());
+    }
     if (reconciler != null) {
       reconciler.getRegistry().handleConnectionClose(connection);
       decideNext(readClockMs());
@@ -369,6 +389,9 @@ final class Leadership {
       if (state.getTableVersion() > pushedVersion) {
         pushedVersion = state.getTableVersion();
         reconciler.getRegistry().pushUpdates(changes);
+        if (gateways != null) {
+          gateways.pushUpdates();
+        }
       }
       changes.forEach(ChangeLogger::logChange);
     }
@@ -444,6 +467,9 @@ final class Leadership {
         submitIfIdle(viewPropagation().planChanges(), nowMs);
         submitIfIdle(MinSitesRules.planDefaults(state), nowMs);
       }
+      if (gateways != null) {
+        submitIfIdle(gateways.planChanges(nowMs), nowMs);
+      }
       delayedCalls.runDueActions(nowMs);
       if (clock.getEstimate().hostCount() > 0) {
         submitIfIdle(MaintenanceOperations.planExpiries(state, clock.getTimeMs(nowMs)), nowMs);
@@ -489,6 +515,9 @@ final class Leadership {
     long nowMs = Math.floorDiv(scheduler.getMonotonicNanos(), 1_000_000);
     if (reconciler != null && nowMs - eventTimeMs > PAUSE_MS) {
       reconciler.getRegistry().discountPause(nowMs - eventTimeMs);
+      if (gateways != null) {
+        gateways.discountPause(nowMs - eventTimeMs);
+      }
     }
     eventTimeMs = nowMs;
     return nowMs;

@@ -4,6 +4,7 @@ import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
@@ -37,6 +38,7 @@ public final class ChainTable {
   private volatile int clusterVersion = ClusterVersion.OLDEST;
 
   private Map<Integer, List<Catalog.AcceptedLoss>> lossesByLogId = Map.of();
+  private List<GatewayDescriptor> gateways = List.of();
   private long topicGeneration;
   private long copyLimitBytesPerSecond;
 
@@ -48,6 +50,9 @@ public final class ChainTable {
     version = update.version();
     topicGeneration = update.topicGeneration();
     copyLimitBytesPerSecond = update.copyLimitBytesPerSecond();
+    if (update.gateways() != null) {
+      gateways = update.gateways().gateways();
+    }
     var readdressedNodeIds = new HashSet<String>();
     for (NodeDescriptor node : update.nodes()) {
       NodeDescriptor previous = nodes.put(node.identity().nodeId(), node);
@@ -144,6 +149,11 @@ public final class ChainTable {
 
   public void raiseClusterVersion(int committedVersion) {
     clusterVersion = Math.max(clusterVersion, committedVersion);
+  }
+
+  /** Returns the registered gateways, sorted by id. */
+  public List<GatewayDescriptor> getGateways() {
+    return gateways;
   }
 
   public long getTopicGeneration() {

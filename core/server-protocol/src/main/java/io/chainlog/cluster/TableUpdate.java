@@ -1,6 +1,7 @@
 package io.chainlog.cluster;
 
 import io.chainlog.cluster.wire.Broadcast;
+import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param topicGeneration a topic name denotes the same logs for as long as this value is unchanged
  * @param leaderships the part of the {@link Lineage} that began after {@code baseVersion}
  * @param catalog null if it has not changed
+ * @param gateways null if they have not changed
  */
 @Broadcast
 public record TableUpdate(
@@ -26,4 +28,31 @@ public record TableUpdate(
     long copyLimitBytesPerSecond,
     long topicGeneration,
     List<TableStamp> leaderships,
-    @Nullable Catalog catalog) {}
+    @Nullable Catalog catalog,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable GatewayList gateways) {
+  /** Creates an update that leaves the gateways unchanged. */
+  public TableUpdate(
+      long baseVersion,
+      long version,
+      List<NodeDescriptor> nodes,
+      List<TopicDescriptor> topics,
+      List<ChainConfiguration> chains,
+      List<String> controllerAddresses,
+      long copyLimitBytesPerSecond,
+      long topicGeneration,
+      List<TableStamp> leaderships,
+      @Nullable Catalog catalog) {
+    this(
+        baseVersion,
+        version,
+        nodes,
+        topics,
+        chains,
+        controllerAddresses,
+        copyLimitBytesPerSecond,
+        topicGeneration,
+        leaderships,
+        catalog,
+        null);
+  }
+}

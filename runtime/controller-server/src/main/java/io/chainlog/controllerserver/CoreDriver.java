@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver;
 
+import io.chainlog.cluster.GatewayPoll;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -53,6 +54,11 @@ final class CoreDriver implements ReplicatedState {
   /** The caller is on the core's thread. */
   void handlePoll(PollConnection connection, Poll poll) {
     scheduler.runGuarded(() -> core.handlePoll(connection, poll));
+  }
+
+  /** The caller is on the core's thread. */
+  void handleGatewayPoll(PollConnection connection, GatewayPoll poll) {
+    scheduler.runGuarded(() -> core.handleGatewayPoll(connection, poll));
   }
 
   /** The caller is on the core's thread. The methods below may be called from any thread. */

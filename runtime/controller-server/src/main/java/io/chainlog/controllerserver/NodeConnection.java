@@ -1,5 +1,6 @@
 package io.chainlog.controllerserver;
 
+import io.chainlog.cluster.GatewayPoll;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
@@ -44,6 +45,8 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
 
   /** A poll holds a node's whole state, so of a backlog the core needs only the last one. */
   private final AtomicReference<@Nullable Poll> queuedPoll = new AtomicReference<>();
+
+  private final AtomicReference<@Nullable GatewayPoll> queuedGatewayPoll = new AtomicReference<>();
 
   /** Responses share their JSON until they are written, which waits for a writable channel. */
   private final Queue<ControlMessage> adminResponses = new ArrayDeque<>();
@@ -116,6 +119,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
   private void handleFrame(ByteBuf input, int frameBytes) {
     switch (deltas.restoreMessage(ControlCodec.decodeMessage(input, frameBytes))) {
       case ControlMessage.PollRequest request -> handlePoll(request.poll());
+      case ControlMessage.GatewayPollRequest(GatewayPoll poll) -> handleGatewayPoll(poll);
       case ControlMessage.AdminRequest(long correlationId, String json, String credentialId) ->
           handleAdmin(correlationId, json, credentialId);
       case ControlMessage other ->
@@ -132,6 +136,16 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
       batcher.flushDeliveries();
     }
     lastReports = poll.replicas();
+  }
+
+  private void handleGatewayPoll(GatewayPoll poll) {
+    if (queuedGatewayPoll.getAndSet(poll) == null) {
+      batcher.addDelivery(
+          () ->
+              driver.handleGatewayPoll(
+                  this, Objects.requireNonNull(queuedGatewayPoll.getAndSet(null))));
+      batcher.flushDeliveries();
+    }
   }
 
   private boolean tryAnswerPoll(Poll poll) {

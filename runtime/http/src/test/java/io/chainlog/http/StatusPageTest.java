@@ -350,7 +350,8 @@ class StatusPageTest {
                 List.of(warnings),
                 List.of(),
                 sites,
-                ClusterVersion.LATEST)));
+                ClusterVersion.LATEST,
+                List.of())));
   }
 
   private void setResponse(AdminResponse response) {

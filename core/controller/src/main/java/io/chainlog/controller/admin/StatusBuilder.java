@@ -2,6 +2,7 @@ package io.chainlog.controller.admin;
 
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.CopyProgress;
+import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
@@ -9,6 +10,7 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.ArchiveStatus;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.cluster.admin.GatewayStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
@@ -44,6 +46,7 @@ public final class StatusBuilder {
   private final List<NodeView> nodes;
   private final List<ChainView> views;
   private final List<SiteStatus> sites;
+  private final List<GatewayDescriptor> gateways;
   private final List<ArchiveStatus> archives;
   private final Map<String, Long> clockSkewsMs;
   private final List<String> warnings = new ArrayList<>();
@@ -62,6 +65,7 @@ public final class StatusBuilder {
     settings = state.getSettings();
     tableVersion = state.getTableVersion();
     clusterVersion = state.getClusterVersion();
+    gateways = state.getGateways();
     reconfigurations = state.getReconfigurations(afterSequence);
     counters =
         new ClusterStatus.Counters(
@@ -142,7 +146,8 @@ public final class StatusBuilder {
         warnings,
         archives,
         sites,
-        clusterVersion);
+        clusterVersion,
+        gateways.stream().map(GatewayStatus::createStatus).toList());
   }
 
   private NodeStatus buildNode(NodeView node, int replicaCount, int headCount) {

@@ -1,5 +1,6 @@
 package io.chainlog.controller.session;
 
+import io.chainlog.cluster.GatewayPoll;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
@@ -55,16 +56,20 @@ public final class PollResponder {
 
   /** The caller is on the connection's thread. A repeated or overtaken poll gets no answer. */
   public void answerPoll(Poll poll, long nowMs) {
-    if (poll.sequence() <= answeredSequence) {
+    answerPoll(poll.sequence(), poll.tableVersion(), nowMs);
+  }
+
+  private void answerPoll(long sequence, long tableVersion, long nowMs) {
+    if (sequence <= answeredSequence) {
       return;
     }
-    answeredSequence = poll.sequence();
+    answeredSequence = sequence;
     // A poll that crossed an update names the old version. In a backlog, many of them do.
-    if (poll.tableVersion() >= sentVersion || nowMs - versionTimeMs >= RESEND_TIMEOUT_MS) {
-      sentVersion = poll.tableVersion();
+    if (tableVersion >= sentVersion || nowMs - versionTimeMs >= RESEND_TIMEOUT_MS) {
+      sentVersion = tableVersion;
       versionTimeMs = nowMs;
     }
-    awaitConfirmation(poll.sequence());
+    awaitConfirmation(sequence);
     if (authorized) {
       sendUpdate();
     } else {
@@ -81,6 +86,10 @@ public final class PollResponder {
     if (poll.sequence() > answeredSequence) {
       connection.executeTask(() -> answerPoll(poll, nowMs));
     }
+  }
+
+  void requestAnswer(GatewayPoll poll, long nowMs) {
+    connection.executeTask(() -> answerPoll(poll.sequence(), poll.tableVersion(), nowMs));
   }
 
   /** Has the connection's thread send the table's changes unasked. */

@@ -3,6 +3,7 @@ package io.chainlog.controller.state;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.Reconfiguration;
@@ -18,6 +19,10 @@ public sealed interface Change {
   record PutNode(NodeRecord node) implements Change {}
 
   record PutTopic(TopicDescriptor topic) implements Change {}
+
+  /** Replaces all registered gateways. */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record PutGateways(List<GatewayDescriptor> gateways) implements Change {}
 
   /** {@code cause} is present exactly if an existing log gets a new epoch. */
   record PutLog(LogRecord log, @Nullable Cause cause) implements Change {}

@@ -2,6 +2,8 @@ package io.chainlog.controller.state;
 
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.GatewayDescriptor;
+import io.chainlog.cluster.GatewayList;
 import io.chainlog.cluster.Lineage;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
@@ -66,6 +68,9 @@ public final class ClusterState {
 
   private int clusterVersion = ClusterVersion.OLDEST;
 
+  /** Null until the first gateway registers. */
+  private @Nullable Versioned<GatewayList> gateways;
+
   public static ClusterState restoreState(Snapshot snapshot) {
     var state = new ClusterState();
     state.revisions.restoreSnapshot(snapshot);
@@ -80,6 +85,7 @@ public final class ClusterState {
 
     state.clusterVersion = ClusterVersion.decodeField(snapshot.clusterVersion());
     state.settings = snapshot.settings();
+    state.gateways = snapshot.gateways();
     snapshot.nodes().forEach(node -> state.nodes.put(node.value().getIdentity().nodeId(), node));
     snapshot.topics().forEach(topic -> state.putTopic(topic.value(), topic.version()));
     snapshot.logs().forEach(log -> state.logs.put(log.value().chain().logId(), log));
@@ -110,7 +116,8 @@ public final class ClusterState {
         recordedTimeMs,
         getAdminChanges(),
         new TreeMap<>(reservedTopicNames),
-        ClusterVersion.encodeField(clusterVersion));
+        ClusterVersion.encodeField(clusterVersion),
+        gateways);
   }
 
   /** Returns whether the command has changes, and the state is as they require. */
@@ -189,6 +196,8 @@ public final class ClusterState {
   private boolean applyChange(Change change, long version, long timeMs) {
     switch (change) {
       case Change.PutSettings put -> settings = put.settings();
+      case Change.PutGateways put ->
+          gateways = new Versioned<>(new GatewayList(put.gateways()), version);
       case Change.FinalizeUpgrade upgrade ->
           clusterVersion = Math.max(clusterVersion, upgrade.version());
       case Change.SkipTableVersions skip -> {
@@ -315,7 +324,8 @@ public final class ClusterState {
               nodes.values(),
               topics.values(),
               logs.values(),
-              catalog);
+              catalog,
+              gateways);
     }
     return table;
   }
@@ -415,6 +425,10 @@ public final class ClusterState {
         .mapToInt(
             change -> change instanceof Change.FinalizeUpgrade upgrade ? upgrade.version() : 0)
         .reduce(clusterVersion, Math::max);
+  }
+
+  public List<GatewayDescriptor> getGateways() {
+    return gateways == null ? List.of() : gateways.value().gateways();
   }
 
   public ClusterSettings getSettings() {

@@ -2,6 +2,7 @@ package io.chainlog.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.GatewayList;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminChange;
@@ -9,6 +10,7 @@ import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The stored form of a {@link ClusterState}. */
 public record Snapshot(
@@ -32,4 +34,5 @@ public record Snapshot(
     @JsonProperty(defaultValue = "0") long recordedTimeMs,
     @JsonProperty(defaultValue = "[]") List<AdminChange> adminChanges,
     @JsonProperty(defaultValue = "{}") Map<String, Long> reservedTopicNames,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) int clusterVersion) {}
+    @SinceVersion(ClusterVersion.RELEASE_1_2) int clusterVersion,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable Versioned<GatewayList> gateways) {}

@@ -1,6 +1,7 @@
 package io.chainlog.controller.state;
 
 import io.chainlog.cluster.Catalog;
+import io.chainlog.cluster.GatewayList;
 import io.chainlog.cluster.Lineage;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
@@ -16,6 +17,7 @@ public final class TableSnapshot {
   private final Lineage lineage;
   private final Versioned<Catalog> catalog;
   private final ClusterSettings settings;
+  private final @Nullable Versioned<GatewayList> gateways;
   private final List<Versioned<NodeRecord>> nodes;
   private final List<Versioned<TopicDescriptor>> topics;
   private final List<Versioned<LogRecord>> logs;
@@ -30,7 +32,9 @@ public final class TableSnapshot {
       Collection<Versioned<NodeRecord>> nodes,
       Collection<Versioned<TopicDescriptor>> topics,
       Collection<Versioned<LogRecord>> logs,
-      Versioned<Catalog> catalog) {
+      Versioned<Catalog> catalog,
+      @Nullable Versioned<GatewayList> gateways) {
+    this.gateways = gateways;
     this.version = version;
     this.lineage = lineage;
     this.catalog = catalog;
@@ -69,6 +73,7 @@ public final class TableSnapshot {
         settings.copyLimitBytesPerSecond(),
         settings.restore().topicGeneration(),
         lineage.listLeadershipsAfter(baseVersion),
-        baseVersion == 0 || catalog.version() > baseVersion ? catalog.value() : null);
+        baseVersion == 0 || catalog.version() > baseVersion ? catalog.value() : null,
+        gateways != null && gateways.version() > baseVersion ? gateways.value() : null);
   }
 }

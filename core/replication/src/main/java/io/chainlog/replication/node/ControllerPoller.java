@@ -1,14 +1,13 @@
 package io.chainlog.replication.node;
 
-import io.chainlog.cluster.Poll;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.health.SendTimes;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +22,10 @@ import org.slf4j.LoggerFactory;
  * brings a new confirmation, so a lost leader or majority restores the usual rate.
  */
 final class ControllerPoller {
+  interface PollSink {
+    void sendPoll(Set<String> addresses, long sequence);
+  }
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ControllerPoller.class);
   private static final long FIRST_WARNING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -50,8 +53,7 @@ final class ControllerPoller {
   private static final long MAJORITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final Scheduler scheduler;
-  private final NodeEnvironment environment;
-  private final LongFunction<Poll> pollFactory;
+  private final PollSink sink;
   private final SendTimes sendTimes = new SendTimes(1024);
   private List<String> controllerAddresses;
   private String leaderAddress;
@@ -91,16 +93,11 @@ final class ControllerPoller {
   private boolean urgentPollScheduled;
   private boolean stopped;
 
-  ControllerPoller(
-      List<String> controllerAddresses,
-      Scheduler scheduler,
-      NodeEnvironment environment,
-      LongFunction<Poll> pollFactory) {
+  ControllerPoller(List<String> controllerAddresses, Scheduler scheduler, PollSink sink) {
     this.controllerAddresses = List.copyOf(controllerAddresses);
     this.leaderAddress = controllerAddresses.getFirst();
     this.scheduler = scheduler;
-    this.environment = environment;
-    this.pollFactory = pollFactory;
+    this.sink = sink;
     this.lastPollNanos = scheduler.getMonotonicNanos() - POLL_INTERVAL_NANOS;
     this.confirmedNanos = scheduler.getMonotonicNanos() - 2 * MAJORITY_TIMEOUT_NANOS;
     this.leaderContactNanos = confirmedNanos;
@@ -312,8 +309,7 @@ final class ControllerPoller {
     if (!addresses.isEmpty()) {
       lastPollNanos = nowNanos;
       extraDelayMs = idle && !searching ? IDLE_EXTRA_DELAY_MS : 0;
-      Poll poll = pollFactory.apply(sendTimes.recordSend(nowNanos));
-      addresses.forEach(address -> environment.sendPoll(address, poll));
+      sink.sendPoll(addresses, sendTimes.recordSend(nowNanos));
     }
   }
 

@@ -33,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -92,8 +93,7 @@ public final class NodeCore {
     this.tickTimer = new ReplaceableTimer(scheduler, this::handleTick);
     this.environment = environment;
     this.shutdownTracker = new ShutdownTracker(environment.readShutdownRecord(), store);
-    this.poller =
-        new ControllerPoller(controllerAddresses, scheduler, environment, this::createPoll);
+    this.poller = new ControllerPoller(controllerAddresses, scheduler, this::sendPoll);
     this.components =
         new NodeComponents(descriptor.identity(), store, scheduler, environment, poller);
     getTable().raiseClusterVersion(store.getClusterVersion());
@@ -363,6 +363,11 @@ public final class NodeCore {
 
   public List<ReplicaReport> createReports() {
     return replicas.values().stream().map(Replica::getReport).toList();
+  }
+
+  private void sendPoll(Set<String> addresses, long sequence) {
+    Poll poll = createPoll(sequence);
+    addresses.forEach(address -> environment.sendPoll(address, poll));
   }
 
   private Poll createPoll(long sequence) {

@@ -5,10 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
-import io.chainlog.cluster.NodeDescriptor;
-import io.chainlog.cluster.NodeIdentity;
-import io.chainlog.cluster.PeerMessage;
-import io.chainlog.cluster.Poll;
 import io.chainlog.replication.Ticks;
 import io.chainlog.testkit.ManualScheduler;
 import java.util.ArrayList;
@@ -20,30 +16,11 @@ import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
 
 class ControllerPollerTest {
-  private static final class TestEnvironment implements NodeEnvironment {
-    final List<String> polledAddresses = new ArrayList<>();
-
-    @Override
-    public void sendToPeer(NodeDescriptor target, PeerMessage message) {}
-
-    @Override
-    public boolean isPeerWritable(NodeIdentity target) {
-      return true;
-    }
-
-    @Override
-    public void sendPoll(String controllerAddress, Poll poll) {
-      polledAddresses.add(controllerAddress);
-    }
-
-    @Override
-    public void stopWithError(String reason) {}
-  }
-
   private final ManualScheduler scheduler = new ManualScheduler();
-  private final TestEnvironment environment = new TestEnvironment();
+  private final List<String> polledAddresses = new ArrayList<>();
   private final ControllerPoller poller =
-      new ControllerPoller(List.of("a", "b", "c"), scheduler, environment, _ -> null);
+      new ControllerPoller(
+          List.of("a", "b", "c"), scheduler, (addresses, _) -> polledAddresses.addAll(addresses));
 
   private boolean idle;
 
@@ -139,7 +116,7 @@ class ControllerPollerTest {
     poller.handleElection("c");
     scheduler.runNextTimer();
 
-    assertThat(environment.polledAddresses).containsExactly("c");
+    assertThat(polledAddresses).containsExactly("c");
   }
 
   @Test
@@ -180,9 +157,9 @@ class ControllerPollerTest {
     while (scheduler.getMonotonicNanos() < endNanos) {
       scheduler.skipTime(TimeUnit.NANOSECONDS.toMillis(Ticks.TICK_NANOS));
       poller.handleTick(idle);
-      environment.polledAddresses.forEach(pollHandler);
-      addresses.addAll(environment.polledAddresses);
-      environment.polledAddresses.clear();
+      polledAddresses.forEach(pollHandler);
+      addresses.addAll(polledAddresses);
+      polledAddresses.clear();
     }
     return addresses;
   }

@@ -28,7 +28,8 @@ public record ClusterStatus(
     List<String> warnings,
     @SinceVersion(ClusterVersion.RELEASE_1_2) List<ArchiveStatus> archives,
     @SinceVersion(ClusterVersion.RELEASE_1_2) List<SiteStatus> sites,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) int clusterVersion) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) int clusterVersion,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) List<GatewayStatus> gateways) {
 
   public ClusterStatus {
     clusterVersion = ClusterVersion.decodeField(clusterVersion);

@@ -1,7 +1,10 @@
 package io.chainlog.cluster.control;
 
+import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.GatewayPoll;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.wire.SinceVersion;
 import io.chainlog.cluster.wire.Tag;
 
 /** A message on a connection to a controller's poll address. Connections have no handshake. */
@@ -46,4 +49,9 @@ public sealed interface ControlMessage {
    */
   @Tag(5)
   record AdminRedirect(long correlationId, String leaderAddress) implements ControlMessage {}
+
+  /** From a gateway, which sends nothing else. */
+  @Tag(6)
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record GatewayPollRequest(GatewayPoll poll) implements ControlMessage {}
 }

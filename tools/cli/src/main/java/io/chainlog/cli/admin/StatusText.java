@@ -9,6 +9,7 @@ import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.cluster.admin.GatewayStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
@@ -31,6 +32,10 @@ final class StatusText {
       lines.add("");
     }
     lines.addAll(formatNodes(status.nodes()));
+    if (!status.gateways().isEmpty()) {
+      lines.add("");
+      lines.addAll(formatGateways(status.gateways()));
+    }
     lines.addAll(List.of("", describeVersion(status.clusterVersion())));
     lines.add("");
     lines.addAll(formatLogs(status.logs()));
@@ -64,6 +69,19 @@ final class StatusText {
           .forEach(replica -> lines.add(describeCopy(log, replica)));
     }
     return lines;
+  }
+
+  private static List<String> formatGateways(List<GatewayStatus> gateways) {
+    var table = new TextTable("GATEWAY", "ADDRESS", "HTTP", "KAFKA", "VERSION");
+    for (GatewayStatus gateway : gateways) {
+      table.addRow(
+          gateway.id(),
+          gateway.address(),
+          gateway.httpAddress(),
+          gateway.kafkaAddress(),
+          formatVersion(gateway.latestVersion()));
+    }
+    return table.formatLines();
   }
 
   private static String describeVersion(int clusterVersion) {

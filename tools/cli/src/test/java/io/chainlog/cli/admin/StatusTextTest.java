@@ -31,7 +31,8 @@ class StatusTextTest {
             List.of(),
             List.of(),
             List.of(),
-            ClusterVersion.LATEST);
+            ClusterVersion.LATEST,
+            List.of());
 
     assertThat(StatusText.formatStatus(status))
         .endsWith(
@@ -98,7 +99,8 @@ class StatusTextTest {
             List.of(),
             List.of(),
             List.of(),
-            ClusterVersion.LATEST);
+            ClusterVersion.LATEST,
+            List.of());
 
     assertThat(StatusText.formatStatus(status))
         .anyMatch(line -> line.matches("t/0 +WAITING.* unknown.*"));
