@@ -230,6 +230,14 @@ public final class ChainlogClient implements AutoCloseable {
   }
 
   /**
+   * Returns an offset below which no entry has an append time or a producer timestamp at or after
+   * {@code timestampMs}. It is for gateways, and needs cluster version 4; not a supported API.
+   */
+  public CompletableFuture<Long> findOffsetByProducerTime(LogName log, long timestampMs) {
+    return handle.callCore(core -> core.findOffsetByProducerTime(log, timestampMs));
+  }
+
+  /**
    * Returns the position of a reader whose next offset is {@code offset}. It has no fingerprint if
    * the log no longer knows that of the previous entry.
    */

@@ -111,8 +111,19 @@ public sealed interface Request {
   /** Answered by {@link Response.OffsetRange}. */
   record GetOffsetRange(int correlationId, int logId) implements LogRequest {}
 
-  /** Answered by the first offset with this timestamp or a later one, else the latest offset. */
-  record FindTimestamp(int correlationId, int logId, long timestampMs) implements LogRequest {}
+  /**
+   * Answered by the first offset with this timestamp or a later one, else the latest offset.
+   *
+   * @param includesProducerTimestamps lowers the answer so that no entry below it has such a
+   *     producer timestamp; needs cluster version 4
+   */
+  record FindTimestamp(
+      int correlationId, int logId, long timestampMs, boolean includesProducerTimestamps)
+      implements LogRequest {
+    public FindTimestamp(int correlationId, int logId, long timestampMs) {
+      this(correlationId, logId, timestampMs, /* includesProducerTimestamps= */ false);
+    }
+  }
 
   /** Answered by the offset to which a size limit of {@code byteCount} would trim the log. */
   record FindSizeBoundary(int correlationId, int logId, long byteCount) implements LogRequest {}

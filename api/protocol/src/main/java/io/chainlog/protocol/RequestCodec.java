@@ -45,6 +45,7 @@ public final class RequestCodec {
   private static final int UNSUBSCRIBE = 13;
   private static final int ADMIN = 14;
   private static final int FIND_SIZE_BOUNDARY = 15;
+  private static final int FIND_PRODUCER_TIMESTAMP = 16;
   private static final int DECLARE_STREAM = 22;
   private static final int WATCH_ROUTE = 40;
   private static final int REPORT_LATE_APPEND = 41;
@@ -108,7 +109,11 @@ public final class RequestCodec {
     } else if (request instanceof Request.FindSizeBoundary find) {
       beginLogFrame(output, FIND_SIZE_BOUNDARY, find).writeLong(find.byteCount());
     } else if (request instanceof Request.FindTimestamp find) {
-      beginLogFrame(output, FIND_TIMESTAMP, find).writeLong(find.timestampMs());
+      beginLogFrame(
+              output,
+              find.includesProducerTimestamps() ? FIND_PRODUCER_TIMESTAMP : FIND_TIMESTAMP,
+              find)
+          .writeLong(find.timestampMs());
     } else if (request instanceof Request.GetHighestRequestId highest) {
       writeString(beginLogFrame(output, GET_HIGHEST_REQUEST_ID, highest), highest.clientId());
     } else if (request instanceof Request.FindRequest find) {
@@ -184,7 +189,9 @@ public final class RequestCodec {
       case GET_OFFSET_RANGE -> new Request.GetOffsetRange(id, frame.readInt());
       case FIND_SIZE_BOUNDARY ->
           new Request.FindSizeBoundary(id, frame.readInt(), frame.readLong());
-      case FIND_TIMESTAMP -> new Request.FindTimestamp(id, frame.readInt(), frame.readLong());
+      case FIND_TIMESTAMP, FIND_PRODUCER_TIMESTAMP ->
+          new Request.FindTimestamp(
+              id, frame.readInt(), frame.readLong(), type == FIND_PRODUCER_TIMESTAMP);
       case GET_HIGHEST_REQUEST_ID ->
           new Request.GetHighestRequestId(id, frame.readInt(), readString(frame));
       case FIND_REQUEST ->

@@ -192,6 +192,12 @@ public interface LogStore extends RequestIndex {
    */
   void findTimestamp(long timestampMs, LongConsumer callback);
 
+  /**
+   * Like {@link #findTimestamp}, but no entry below the result has a producer timestamp of {@code
+   * timestampMs} or later either. Any missing range below it prevents an answer.
+   */
+  void findProducerTimestamp(long timestampMs, LongConsumer callback);
+
   /** Returns the timestamp of the last batch, or 0. The head never assigns a lower one. */
   long getLastTimestampMs();
 

@@ -55,9 +55,12 @@ final class KafkaUnacknowledgedIT {
   }
 
   @Test
-  void logsABatchThatCannotBeStored() {
+  void closesTheConnectionAndLogsABatchThatCannotBeStored() {
     try (var producer = startProducer()) {
       var _ = producer.send(new ProducerRecord<>("default", 1, null, "x".repeat(2 << 20)));
+      producer.flush();
+      Clusters.createWait("the end of the connection")
+          .until(() -> readMetric(producer, "connection-close-total") > 0);
     }
 
     Clusters.createWait("the warning")
@@ -66,6 +69,13 @@ final class KafkaUnacknowledgedIT {
                 assertThat(cluster.getNodes().getFirst().getLogFile())
                     .content()
                     .contains("acks=0 for log=default/1", "maxPayloadBytes"));
+  }
+
+  private static double readMetric(KafkaProducer<?, ?> producer, String name) {
+    return producer.metrics().entrySet().stream()
+        .filter(metric -> metric.getKey().name().equals(name))
+        .mapToDouble(metric -> (double) metric.getValue().metricValue())
+        .sum();
   }
 
   private KafkaProducer<String, String> startProducer() {

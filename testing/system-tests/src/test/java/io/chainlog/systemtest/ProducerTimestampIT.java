@@ -177,6 +177,19 @@ final class ProducerTimestampIT {
   }
 
   @Test
+  void findsARecordThatWasAppendedLongBeforeItsTimestamp() throws Exception {
+    LogName log = createLog("skewed", Map.of());
+    long nowMs = System.currentTimeMillis();
+    for (int hour : List.of(0, 2, 0, 4, 0)) {
+      produceRecord(log, nowMs + hour * HOUR_MS);
+    }
+
+    assertThat(findOffset(log, nowMs + HOUR_MS)).isEqualTo(1);
+    assertThat(findOffset(log, nowMs + 3 * HOUR_MS)).isEqualTo(3);
+    assertThat(findOffset(log, nowMs + 5 * HOUR_MS)).isEqualTo(-1);
+  }
+
+  @Test
   void findsTheFirstRecordOfARecreatedTopic() throws Exception {
     LogName log = createLog("recreated", Map.of());
     produceRecord(log, 1000);

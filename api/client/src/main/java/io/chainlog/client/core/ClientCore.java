@@ -166,6 +166,14 @@ public final class ClientCore {
     return queryValue(log, (id, logId) -> new Request.FindTimestamp(id, logId, timestampMs));
   }
 
+  public CompletableFuture<Long> findOffsetByProducerTime(LogName log, long timestampMs) {
+    return queryValue(
+        log,
+        (id, logId) ->
+            new Request.FindTimestamp(
+                id, logId, timestampMs, /* includesProducerTimestamps= */ true));
+  }
+
   public CompletableFuture<Long> findRequest(LogName log, String clientId, long requestId) {
     return queryValue(log, (id, logId) -> new Request.FindRequest(id, logId, clientId, requestId));
   }

@@ -78,6 +78,20 @@ public final class ReadThroughLog {
         });
   }
 
+  /** See {@link LogStore#findProducerTimestamp}. An entry of a missing range may have any time. */
+  public void findProducerTimestamp(long timestampMs, LongConsumer callback) {
+    log.findProducerTimestamp(
+        timestampMs,
+        offset ->
+            callback.accept(
+                offset < 0 && configuration != null && isEnabled(configuration)
+                    ? log.getMissingRanges().stream()
+                        .mapToLong(OffsetRange::fromOffset)
+                        .findFirst()
+                        .orElse(-1)
+                    : offset));
+  }
+
   void setConfiguration(@Nullable ChainConfiguration configuration) {
     this.configuration = configuration;
     expireReads();

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -263,31 +264,32 @@ final class ReadQueries {
     if (!beginDiskQuery(connection, query.correlationId())) {
       return;
     }
-    services
-        .readThroughLog()
-        .findTimestamp(
-            query.timestampMs(),
-            offset -> {
-              diskQueryCount--;
-              if (offset < 0
-                  || (isTimeTrimmed(query.timestampMs(), offset) && log.isTrimBoundaryPending())) {
-                refusals.refuseTemporarily(
-                    connection, query.correlationId(), ErrorCode.NOT_SERVING);
-              } else if (isTimeTrimmed(query.timestampMs(), offset)) {
-                services
-                    .refuser()
-                    .refuseRequest(
-                        connection,
-                        query.correlationId(),
-                        ErrorCode.OFFSET_TRIMMED,
-                        "entries at or after timestampMs=%d may have been trimmed; the log starts at startOffset=%d"
-                            .formatted(query.timestampMs(), log.getStartOffset()));
-              } else {
-                connection.sendResponse(
-                    new Response.QueryResult(
-                        query.correlationId(), Math.max(offset, bounds.getFirstOffset())));
-              }
-            });
+    LongConsumer responder =
+        offset -> {
+          diskQueryCount--;
+          if (offset < 0
+              || (isTimeTrimmed(query.timestampMs(), offset) && log.isTrimBoundaryPending())) {
+            refusals.refuseTemporarily(connection, query.correlationId(), ErrorCode.NOT_SERVING);
+          } else if (isTimeTrimmed(query.timestampMs(), offset)) {
+            services
+                .refuser()
+                .refuseRequest(
+                    connection,
+                    query.correlationId(),
+                    ErrorCode.OFFSET_TRIMMED,
+                    "entries at or after timestampMs=%d may have been trimmed; the log starts at startOffset=%d"
+                        .formatted(query.timestampMs(), log.getStartOffset()));
+          } else {
+            connection.sendResponse(
+                new Response.QueryResult(
+                    query.correlationId(), Math.max(offset, bounds.getFirstOffset())));
+          }
+        };
+    if (query.includesProducerTimestamps()) {
+      services.readThroughLog().findProducerTimestamp(query.timestampMs(), responder);
+    } else {
+      services.readThroughLog().findTimestamp(query.timestampMs(), responder);
+    }
   }
 
   /**

@@ -50,7 +50,7 @@ record Checkpoint(
   /** The version that release 1.0.0 wrote. */
   static final int OLDEST_FORMAT_VERSION = 1;
 
-  private static final int MAX_ITEM_BYTES = 64;
+  private static final int MAX_ITEM_BYTES = 80;
   private static final int DAMAGED_SUFFIX_FLAG = 1;
   private static final int TORN_SUFFIX_FLAG = 2;
   private static final int REBUILT_FLAG = 4;
@@ -173,7 +173,7 @@ record Checkpoint(
     return state;
   }
 
-  private static void writeLog(
+  private void writeLog(
       MirroredFileWriter writer,
       LogSnapshot log,
       ByteBuffer header,
@@ -201,7 +201,8 @@ record Checkpoint(
         log.segments,
         (segment, buffer) ->
             segment.encodeSegment(
-                buffer.putInt(Objects.requireNonNull(fileIndexes.get(segment.getDataFile())))));
+                buffer.putInt(Objects.requireNonNull(fileIndexes.get(segment.getDataFile()))),
+                formatVersion));
     writer
         .beginItem(MAX_ITEM_BYTES)
         .putLong(log.trimBoundary.timestampMs())
@@ -280,7 +281,11 @@ record Checkpoint(
       readRanges(reader)
           .forEach(range -> log.gapOffsets.addRange(range.fromOffset(), range.toOffset()));
     }
-    readList(reader, buffer -> Segment.decodeSegment(buffer, dataFiles.get(buffer.getInt())))
+    readList(
+            reader,
+            buffer ->
+                Segment.decodeSegment(
+                    buffer, dataFiles.get(buffer.getInt()), state.recoveredFormatVersion))
         .forEach(log.segments::addSegment);
     if (state.recoveredFormatVersion > 1) {
       ByteBuffer item = reader.readItem();

@@ -83,6 +83,28 @@ final class LogReader {
         () -> findTimestamp(timestampMs, fromOffset, callback));
   }
 
+  /** See {@link io.chainlog.storage.LogStore#findProducerTimestamp}. */
+  void findProducerTimestamp(long timestampMs, LongConsumer callback) {
+    Segment segment =
+        state.segments.getSegments().stream()
+            .filter(next -> next.getLastTimestampMs() >= next.findEarliestAppendTimeMs(timestampMs))
+            .findFirst()
+            .orElse(null);
+    long fromOffset =
+        Math.min(segment == null ? Long.MAX_VALUE : segment.fromOffset(), state.commitOffset);
+    if (!state.segments.listGaps(state.startOffset, fromOffset).isEmpty()) {
+      callback.accept(-1);
+    } else if (segment == null) {
+      callback.accept(fromOffset);
+    } else {
+      // A later segment may have a greater lead.
+      findTimestamp(
+          segment.findEarliestAppendTimeMs(timestampMs),
+          fromOffset,
+          offset -> callback.accept(Math.min(offset, segment.toOffset())));
+    }
+  }
+
   /** Replaces, in the background, the estimated sizes that trims and damage have left. */
   void startMeasurement() {
     if (!measuring) {

@@ -387,6 +387,11 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
+  public void findProducerTimestamp(long timestampMs, LongConsumer callback) {
+    deferTask(() -> reader.findProducerTimestamp(timestampMs, callback));
+  }
+
+  @Override
   public long getLastTimestampMs() {
     return state.lastTimestampMs;
   }

@@ -1,5 +1,7 @@
 package io.chainlog.storage.index;
 
+import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.format.RowFileReader;
 import io.chainlog.storage.format.RowFileWriter;
@@ -26,6 +28,13 @@ public final class BatchRun {
   final long firstOffset;
   long endOffset;
   long lastTimestampMs;
+
+  /** The highest producer timestamp that is later than its batch's timestamp, or 0. */
+  long maxLeadingTimestampMs;
+
+  /** The most by which a producer timestamp is later than its batch's timestamp. */
+  long maxLeadMs;
+
   int rowCount;
 
   /** The bytes of all batches, or 0 in a run that was read from a checkpoint. */
@@ -66,10 +75,25 @@ public final class BatchRun {
 
   void addBatch(RecordBatch batch, int position) {
     addRow(batch.getEndOffset(), batch.getTimestampMs(), batch.getByteCount(), position);
+    byte[] bytes = batch.getBytes();
+    for (int index = RecordBatch.HEADER_BYTES;
+        index < bytes.length && !batch.isGap();
+        index += EntryFormat.getEntryLength(bytes, index)) {
+      long producerTimestampMs = EntryFormat.getProducerTimestampMs(bytes, index);
+      if (producerTimestampMs > batch.getTimestampMs()) {
+        recordLead(producerTimestampMs, producerTimestampMs - batch.getTimestampMs());
+      }
+    }
+  }
+
+  private void recordLead(long producerTimestampMs, long leadMs) {
+    maxLeadingTimestampMs = Math.max(maxLeadingTimestampMs, producerTimestampMs);
+    maxLeadMs = Math.max(maxLeadMs, leadMs);
   }
 
   /** Appends the rows of a run that starts at this run's end offset. Both are in memory. */
   void addRun(BatchRun next) {
+    recordLead(next.maxLeadingTimestampMs, next.maxLeadMs);
     int precedingBytes = 0;
     for (int index = 0; index < next.rowCount * COLUMN_COUNT; index += COLUMN_COUNT) {
       long location = next.values[index + LOCATION_COLUMN];
@@ -92,17 +116,23 @@ public final class BatchRun {
     return (row, column) -> reader.getValue(rowShift + row, column);
   }
 
-  void encodeRun(ByteBuffer buffer) {
+  void encodeRun(ByteBuffer buffer, int formatVersion) {
     buffer.putLong(firstOffset).putLong(endOffset).putLong(lastTimestampMs);
     buffer.putInt(firstRow).putInt(rowCount);
+    if (formatVersion >= ClusterVersion.RELEASE_1_2) {
+      buffer.putLong(maxLeadingTimestampMs).putLong(maxLeadMs);
+    }
   }
 
-  static BatchRun decodeRun(ByteBuffer buffer, DataFile dataFile) {
+  static BatchRun decodeRun(ByteBuffer buffer, DataFile dataFile, int formatVersion) {
     var run = new BatchRun(dataFile, buffer.getLong());
     run.endOffset = buffer.getLong();
     run.lastTimestampMs = buffer.getLong();
     run.firstRow = buffer.getInt();
     run.rowCount = buffer.getInt();
+    if (formatVersion >= ClusterVersion.RELEASE_1_2) {
+      run.recordLead(buffer.getLong(), buffer.getLong());
+    }
     return run;
   }
 

@@ -21,13 +21,18 @@ public record Segment(
     return run.lastTimestampMs;
   }
 
-  public void encodeSegment(ByteBuffer buffer) {
-    run.encodeRun(buffer);
+  /** Returns a batch timestamp below which no entry here has {@code timestampMs} or a later one. */
+  public long findEarliestAppendTimeMs(long timestampMs) {
+    return run.maxLeadingTimestampMs < timestampMs ? timestampMs : timestampMs - run.maxLeadMs;
+  }
+
+  public void encodeSegment(ByteBuffer buffer, int formatVersion) {
+    run.encodeRun(buffer, formatVersion);
     buffer.putLong(fromOffset).putLong(toOffset).putInt(byteCount);
   }
 
-  public static Segment decodeSegment(ByteBuffer buffer, DataFile dataFile) {
-    BatchRun run = BatchRun.decodeRun(buffer, dataFile);
+  public static Segment decodeSegment(ByteBuffer buffer, DataFile dataFile, int formatVersion) {
+    BatchRun run = BatchRun.decodeRun(buffer, dataFile, formatVersion);
     long fromOffset = buffer.getLong();
     long toOffset = buffer.getLong();
     boolean isPartial = fromOffset > run.firstOffset || toOffset < run.endOffset;

@@ -74,7 +74,8 @@ public final class ListOffsetsApi {
     if (timestampMs < 0) {
       throw Errors.UNSUPPORTED_VERSION.exception();
     }
-    return new TimeSearch(cluster.getClient(), log, timestampMs).findFirstRecord();
+    return new TimeSearch(cluster.getClient(), log, timestampMs)
+        .findFirstRecord(exchange.getView().storesProducerTimestamps());
   }
 
   /**

@@ -13,17 +13,10 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 
 /**
- * Finds the first record whose Kafka timestamp is at or after a time. Only append times have an
- * index. A record is created before it is appended, so the search scans from that append time.
+ * Finds the first record whose Kafka timestamp is at or after a time. The node's index gives an
+ * offset below which there is none, and the search scans from there.
  */
 final class TimeSearch {
-  /**
-   * How far a producer's clock may be ahead of the head's, and the most entries scanned for that.
-   */
-  private static final long MAX_CLOCK_SKEW_MS = 1000;
-
-  private static final int MAX_SKEWED_ENTRY_COUNT = 10_000;
-
   /** A node ends a read at 1 MiB. The result of a longer scan is early, and so skips no record. */
   private static final int MAX_READ_COUNT = 16;
 
@@ -39,42 +32,26 @@ final class TimeSearch {
     this.timestampMs = timestampMs;
   }
 
-  CompletableFuture<ListOffsetsPartitionResponse> findFirstRecord() {
-    return findAppendOffset(Math.max(0, timestampMs - MAX_CLOCK_SKEW_MS))
-        .thenCompose(
-            skewedOffset ->
-                findAppendOffset(timestampMs)
-                    .thenCompose(
-                        appendOffset ->
-                            scanRecords(
-                                Math.max(skewedOffset, appendOffset - MAX_SKEWED_ENTRY_COUNT),
-                                appendOffset,
-                                MAX_READ_COUNT)));
-  }
-
   /** Kafka's search considers the retained records, whatever was deleted before them. */
-  private CompletableFuture<Long> findAppendOffset(long appendTimeMs) {
-    return client
-        .findOffsetByTime(log, appendTimeMs)
+  CompletableFuture<ListOffsetsPartitionResponse> findFirstRecord(boolean hasProducerTimestamps) {
+    return (hasProducerTimestamps
+            ? client.findOffsetByProducerTime(log, timestampMs)
+            : client.findOffsetByTime(log, timestampMs))
         .exceptionallyCompose(
             failure ->
                 ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_TRIMMED
                     ? client.getOffsetRange(log).thenApply(LogRange::startOffset)
-                    : CompletableFuture.failedFuture(failure));
+                    : CompletableFuture.failedFuture(failure))
+        .thenCompose(offset -> scanRecords(offset, MAX_READ_COUNT));
   }
 
-  /** Only reads from {@code appendOffset} on count against {@code readCount}. */
-  private CompletableFuture<ListOffsetsPartitionResponse> scanRecords(
-      long offset, long appendOffset, int readCount) {
+  private CompletableFuture<ListOffsetsPartitionResponse> scanRecords(long offset, int readCount) {
     if (readCount == 0) {
       return createResponse(offset, timestampMs);
     }
     return client
         .read(log, offset, MAX_ENTRIES_PER_READ)
-        .thenCompose(
-            result ->
-                searchEntries(
-                    result.entries(), appendOffset, readCount - (offset < appendOffset ? 0 : 1)))
+        .thenCompose(result -> searchEntries(result.entries(), readCount - 1))
         .exceptionallyCompose(
             failure -> {
               if (ChainlogException.findErrorCode(failure) != ErrorCode.OFFSET_LOST) {
@@ -83,18 +60,15 @@ final class TimeSearch {
               String message = String.valueOf(failure.getMessage());
               if (LostEndMessage.isLostEnd(message)) {
                 // A fetch passes such a gap too.
-                return scanRecords(
-                    LostRangeMessage.parseNextOffset(message), appendOffset, readCount);
+                return scanRecords(LostRangeMessage.parseNextOffset(message), readCount);
               }
               // Lost records may be as late as the time, so the consumer's fetch must report them.
-              return offset < appendOffset
-                  ? scanRecords(appendOffset, appendOffset, readCount)
-                  : createResponse(offset, timestampMs);
+              return createResponse(offset, timestampMs);
             });
   }
 
   private CompletableFuture<ListOffsetsPartitionResponse> searchEntries(
-      List<LogEntry> entries, long appendOffset, int readCount) {
+      List<LogEntry> entries, int readCount) {
     for (LogEntry entry : entries) {
       long recordTimestampMs = RecordEncoder.getRecordTimestampMs(entry);
       if (recordTimestampMs >= timestampMs) {
@@ -103,7 +77,7 @@ final class TimeSearch {
     }
     return entries.isEmpty()
         ? CompletableFuture.completedFuture(new ListOffsetsPartitionResponse())
-        : scanRecords(entries.getLast().getOffset() + 1, appendOffset, readCount);
+        : scanRecords(entries.getLast().getOffset() + 1, readCount);
   }
 
   private static CompletableFuture<ListOffsetsPartitionResponse> createResponse(
