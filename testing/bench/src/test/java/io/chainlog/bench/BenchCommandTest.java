@@ -40,7 +40,8 @@ class BenchCommandTest {
       {
         "cluster": {"nodes": 3, "controllers": 1, "logs": 3, "chain_length": 3},
         "preload_bytes": {"hottest": 102400, "each": 10240},
-        "clients": {"count": 12, "logs_per_client": 2, "skew": 1, "request_ids": "shuffled",
+        "clients": {"count": 12, "ids_per_client": 3, "logs_per_client": 2,
+          "skew": 1, "request_ids": "shuffled",
           "duplicate_fraction": 0.1, "reconnects_per_s": 2},
         "payload_bytes": {"min": 0, "max": 300},
         "readers": {"tailing_per_log": 2, "stalled": 1, "replaying": 1},

@@ -181,6 +181,11 @@ public final class ChainlogDriver implements Driver {
     }
 
     @Override
+    public Appender withClientIndex(int clientIndex) {
+      return new Client(client.withClientId(EntryIds.formatClientId(clientIndex)));
+    }
+
+    @Override
     public CompletableFuture<Long> fetchLatestOffset(int log) {
       return client
           .getLatestOffset(getLogName(log))

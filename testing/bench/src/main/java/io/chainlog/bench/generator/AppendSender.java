@@ -2,6 +2,7 @@ package io.chainlog.bench.generator;
 
 import io.chainlog.bench.history.AppendHistory;
 import io.chainlog.bench.history.WorkerHistory;
+import io.chainlog.bench.system.Driver;
 import io.chainlog.bench.traffic.EntryCodec;
 import io.chainlog.bench.traffic.EntryIds;
 import java.util.HashMap;
@@ -28,7 +29,7 @@ final class AppendSender {
   private final AppendHistory appends;
   private final EntryCodec codec;
   private final SplittableRandom random;
-  private final Map<Integer, LoadClient> clientsByIndex = new HashMap<>();
+  private final Map<Integer, Driver.Appender> appendersByClientIndex = new HashMap<>();
 
   private RunClock clock = new RunClock(System.nanoTime());
   private Consumer<LoadClient> resultListener = _ -> {};
@@ -45,11 +46,14 @@ final class AppendSender {
     this.random = context.createRandom("duplicates");
   }
 
-  LoadClient createClient(int clientIndex, int[] logs) {
-    var client =
-        new LoadClient(
-            clientIndex, logs, context.driver().createAppender(context.threadIndex(), clientIndex));
-    clientsByIndex.put(clientIndex, client);
+  LoadClient createClient(int clientIndex, int[] logs, int idCount) {
+    Driver.Appender appender = context.driver().createAppender(context.threadIndex(), clientIndex);
+    var client = new LoadClient(clientIndex, logs, idCount, appender);
+    appendersByClientIndex.put(clientIndex, appender);
+    for (int idIndex = 1; idIndex < idCount; idIndex++) {
+      int otherIndex = getClientIndex(client, idIndex);
+      appendersByClientIndex.put(otherIndex, appender.withClientIndex(otherIndex));
+    }
     return client;
   }
 
@@ -63,7 +67,10 @@ final class AppendSender {
   }
 
   void submitAppend(LoadClient client, int log, long intendedNanos) {
-    long entryId = EntryIds.createEntryId(client.index, client.nextSequence++);
+    long ordinal = client.submittedCount++;
+    long entryId =
+        EntryIds.createEntryId(
+            getClientIndex(client, (int) (ordinal % client.idCount)), ordinal / client.idCount);
     int index = appends.addAppend(entryId, log, intendedNanos);
     outstandingCount++;
     if (client.backlog.isEmpty() && hasCapacity(client)) {
@@ -89,6 +96,10 @@ final class AppendSender {
     appends.closeHistory(clock.getTimeNanos());
   }
 
+  private int getClientIndex(LoadClient client, int idIndex) {
+    return client.index + idIndex * context.getWorkload().clients().count();
+  }
+
   private boolean hasCapacity(LoadClient client) {
     return client.inFlightCount == 0
         || (client.inFlightCount < CLIENT_WINDOW && inFlightBytes < WORKER_WINDOW_BYTES);
@@ -97,16 +108,17 @@ final class AppendSender {
   private void sendOriginal(LoadClient client, int index) {
     client.inFlightCount++;
     inFlightBytes += codec.getPayloadLength(appends.getEntryId(index));
-    sendAppend(client, index, result -> handleResult(client, index, result));
+    sendAppend(index, result -> handleResult(client, index, result));
   }
 
-  private void sendAppend(LoadClient client, int index, LongConsumer onResult) {
+  private void sendAppend(int index, LongConsumer onResult) {
     long entryId = appends.getEntryId(index);
-    client.appender.sendAppend(
-        appends.getLog(index),
-        codec.getRequestId(entryId),
-        codec.createPayload(entryId, appends.getIntendedNanos(index)),
-        onResult);
+    Objects.requireNonNull(appendersByClientIndex.get(EntryIds.getClientIndex(entryId)))
+        .sendAppend(
+            appends.getLog(index),
+            codec.getRequestId(entryId),
+            codec.createPayload(entryId, appends.getIntendedNanos(index)),
+            onResult);
   }
 
   private void handleResult(LoadClient client, int index, long result) {
@@ -143,10 +155,8 @@ final class AppendSender {
                     >= context.findRetainedOffset(appends.getLog(olderIndex))
             ? olderIndex
             : newestIndex;
-    LoadClient client = clientsByIndex.get(EntryIds.getClientIndex(appends.getEntryId(index)));
     outstandingCount++;
     sendAppend(
-        Objects.requireNonNull(client),
         index,
         result -> {
           if (!closed) {

@@ -71,7 +71,8 @@ final class AppendWorker {
   CompletableFuture<?> connectClients() {
     TrafficPlan plan = context.plan();
     for (int index : plan.listClients(context.workerIndex(), context.workerCount())) {
-      clients.add(sender.createClient(index, plan.listLogs(index)));
+      clients.add(
+          sender.createClient(index, plan.listLogs(index), workload.clients().idsPerClient()));
     }
     cumulativeShares =
         clients.stream()

@@ -40,7 +40,7 @@ final class Preloader {
         if (clientNumber++ % context.workerCount() == context.workerIndex()) {
           int index = EntryIds.FIRST_PRELOAD_CLIENT + log * EntryIds.PRELOAD_CLIENTS_PER_LOG + slot;
           entryCounts.put(
-              sender.createClient(index, new int[] {log}),
+              sender.createClient(index, new int[] {log}, /* idCount= */ 1),
               Math.ceilDiv(entryCount - slot, clientCount));
         }
       }
@@ -55,7 +55,7 @@ final class Preloader {
 
   private void fillWindow(LoadClient client) {
     long entryCount = entryCounts.getOrDefault(client, 0L);
-    while (client.nextSequence < entryCount && client.getOutstandingCount() < window) {
+    while (client.submittedCount < entryCount && client.getOutstandingCount() < window) {
       sender.submitAppend(client, client.logs[0], AppendHistory.UNTIMED);
     }
     if (sender.getOutstandingCount() > 0) {

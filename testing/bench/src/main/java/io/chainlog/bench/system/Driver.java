@@ -51,6 +51,11 @@ public interface Driver extends AutoCloseable {
     void sendAppend(int log, long requestId, byte[] payload, LongConsumer onResult);
 
     void dropConnections();
+
+    /** Returns an appender with the id of {@code clientIndex} that shares these connections. */
+    default Appender withClientIndex(int clientIndex) {
+      throw new UnsupportedOperationException("clients.ids_per_client must be 1 for this system");
+    }
   }
 
   /** One client that reads. Any thread may call its methods. */

@@ -95,8 +95,9 @@ public final class TrafficPlan {
       return shard.findOwnerIndex(
           (clientIndex - EntryIds.FIRST_PRELOAD_CLIENT) / EntryIds.PRELOAD_CLIENTS_PER_LOG);
     }
-    return clientIndex >= 0 && clientIndex < shardIndexByClient.length
-        ? shardIndexByClient[clientIndex]
+    int clientCount = shardIndexByClient.length;
+    return clientIndex >= 0 && clientIndex < clientCount * workload.clients().idsPerClient()
+        ? shardIndexByClient[clientIndex % clientCount]
         : -1;
   }
 

@@ -48,8 +48,10 @@ public record Workload(
     }
   }
 
+  /** The ids of a client share its connections, and have the indexes {@code client + n * count}. */
   public record Clients(
       int count,
+      int idsPerClient,
       int logsPerClient,
       double skew,
       RequestIdOrder requestIds,

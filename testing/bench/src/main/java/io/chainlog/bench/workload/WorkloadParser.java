@@ -153,6 +153,7 @@ public final class WorkloadParser {
     int count = fields.getInt("count", 1000, 1, MAX_CLIENTS);
     return new Clients(
         count,
+        fields.getInt("ids_per_client", 1, 1, MAX_CLIENTS / count),
         fields.getInt("logs_per_client", 1, 1, Math.min(cluster.logs(), MAX_STREAMS / count)),
         fields.getNumber("skew", 0, 0, MAX_SKEW),
         fields.getEnum("request_ids", RequestIdOrder.SEQUENTIAL),

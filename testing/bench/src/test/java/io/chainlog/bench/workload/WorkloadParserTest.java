@@ -23,7 +23,7 @@ class WorkloadParserTest {
     assertThat(workload.cluster())
         .isEqualTo(new Workload.ClusterSize(6, 3, 64, 3, false, true, List.of()));
     assertThat(workload.clients())
-        .isEqualTo(new Workload.Clients(1000, 1, 0, Workload.RequestIdOrder.SEQUENTIAL, 0, 0));
+        .isEqualTo(new Workload.Clients(1000, 1, 1, 0, Workload.RequestIdOrder.SEQUENTIAL, 0, 0));
     assertThat(workload.readers()).isEqualTo(new Workload.Readers(3, 0, 0, 100, 100));
     assertThat(workload.payloadBytes()).isEqualTo(new Workload.PayloadBytes(1024, 1024));
     assertThat(workload.phases())
@@ -66,6 +66,7 @@ class WorkloadParserTest {
           {"clients": {"cont": 1}}                               | unknown key clients.cont
           {"clients": {"count": 0}}                              | clients.count is 0
           {"clients": {"count": 1.5}}                            | clients.count is 1.5
+          {"clients": {"ids_per_client": 2000}}                  | clients.ids_per_client is 2000
           {"clients": {"logs_per_client": 65}}                   | clients.logs_per_client is 65
           {"clients": {"request_ids": "random"}}                 | clients.request_ids is "random"
           {"clients": []}                                        | clients is []
