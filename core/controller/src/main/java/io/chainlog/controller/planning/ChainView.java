@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  *     a poll timeout alone removes no member, unless requests wait for the epoch to become active
  * @param headAgeMs the time since this leader saw the head change, or {@link Long#MAX_VALUE}
  * @param shortMs for how long the chain has had fewer than {@code chainLength} members, or 0
+ * @param inBackoff whether recent reconfigurations gained nothing, so that optional ones must wait
  * @param replicas every holder, by node id
  */
 public record ChainView(
@@ -42,6 +43,7 @@ public record ChainView(
     boolean correlatedPollTimeout,
     long headAgeMs,
     long shortMs,
+    boolean inBackoff,
     SortedMap<String, ReplicaView> replicas) {
 
   /** A smaller difference between two replicas does not pay for an epoch. */
@@ -58,6 +60,7 @@ public record ChainView(
         correlatedPollTimeout,
         headAgeMs,
         shortMs,
+        inBackoff,
         replicas);
   }
 

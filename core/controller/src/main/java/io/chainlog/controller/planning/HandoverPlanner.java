@@ -66,7 +66,7 @@ final class HandoverPlanner {
     if (complaint == HeadComplaint.UNREACHABLE && canAdmit) {
       return "is not reached by its clients";
     }
-    if (health.getView().headAgeMs() < Timeouts.NEW_HEAD_MS) {
+    if (health.getView().headAgeMs() < Timeouts.NEW_HEAD_MS || health.getView().inBackoff()) {
       return null;
     }
     if (complaint == HeadComplaint.OVERLOADED && canAdmit) {

@@ -1,5 +1,6 @@
 package io.chainlog.controller.session;
 
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeLoads;
 import io.chainlog.controller.planning.NodeView;
@@ -58,8 +59,30 @@ public final class ClusterObserver {
     }
     LogRecord previous = getTimers(logId).getLog();
     loads.addLog(previous, -1);
+    if (demotesRunningMember(previous, change.log(), nowMs)) {
+      getTimers(logId).getBudget().recordChange(nowMs);
+    }
     getTimers(logId)
         .recordChange(change, state.getTopicOfLog(change.log()).value().chainLength(), nowMs);
+  }
+
+  /** Crashes, stops and drains are not charged, because no backoff could prevent them. */
+  private boolean demotesRunningMember(LogRecord previous, LogRecord next, long nowMs) {
+    List<NodeIdentity> members = previous.getMemberIdentities();
+    for (NodeIdentity member : members) {
+      int nextIndex = next.chain().findMemberIndex(member);
+      NodeRecord record = state.findNode(member.nodeId());
+      if (record != null
+          && record.getIdentity().equals(member)
+          && !record.draining()
+          && (nextIndex < 0 || (nextIndex > 0 && member.equals(members.getFirst())))) {
+        NodeView node = viewNode(record, nowMs);
+        if (node.isUsable()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /**
@@ -177,6 +200,7 @@ public final class ClusterObserver {
         correlatedPollTimeout,
         timers.measureHeadAgeMs(nowMs),
         timers.measureShortMs(state.getTopicOfLog(log).value().chainLength(), nowMs),
+        timers.getBudget().isInBackoff(nowMs),
         replicas);
   }
 

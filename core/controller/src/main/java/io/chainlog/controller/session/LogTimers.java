@@ -21,6 +21,7 @@ final class LogTimers {
    */
   private final Map<String, Long> listingTimesMs = new HashMap<>();
 
+  private final ReconfigurationBudget budget = new ReconfigurationBudget();
   private LogRecord log;
   private long epochStartMs;
   private long fullLengthTimeMs;
@@ -98,6 +99,10 @@ final class LogTimers {
       case JOIN, PLANNED -> member.state() == ChainMember.State.SYNCING;
       case FAILURE, RECOVERY -> false;
     };
+  }
+
+  ReconfigurationBudget getBudget() {
+    return budget;
   }
 
   LogRecord getLog() {

@@ -174,7 +174,8 @@ class LogPlannerTest {
     LogRecord log = LogRecord.createLog("t", 0, 0, 1, members).editLog().fenceEpoch(0).buildLog();
 
     Change.PutLog change =
-        new RecoveryPlanner(new ChainView(log, TOPIC, 1, 0, 0, 5000, false, 0, 5000, replicas))
+        new RecoveryPlanner(
+                new ChainView(log, TOPIC, 1, 0, 0, 5000, false, 0, 5000, false, replicas))
             .planRecovery();
 
     assertThat(change.log().getMemberIds()).startsWith("B");
@@ -219,7 +220,8 @@ class LogPlannerTest {
     var placement = new Placement(List::of, () -> new NodeLoads(List.of()), _ -> 0);
 
     log = log.editLog().setLearners(List.of(createIdentity("D"))).buildLog();
-    var health = new ChainHealth(new ChainView(log, TOPIC, 1, 0, 0, 100, false, 0, 100, replicas));
+    var health =
+        new ChainHealth(new ChainView(log, TOPIC, 1, 0, 0, 100, false, 0, 100, false, replicas));
 
     assertThat(health.getFailures()).isEmpty();
     assertThat(LearnerPlanner.planLearners(health, placement)).containsExactly(replicas.get("D"));
@@ -258,7 +260,7 @@ class LogPlannerTest {
     replicas.put(
         "C", createReplica("C", Condition.HEALTHY, Status.IDLE, List.of(), epoch, markerEpoch));
     return new RecoveryPlanner(
-            new ChainView(log, TOPIC, 1, 0, 0, epochAgeMs, false, 0, 0, replicas))
+            new ChainView(log, TOPIC, 1, 0, 0, epochAgeMs, false, 0, 0, false, replicas))
         .planRecovery();
   }
 
@@ -301,7 +303,7 @@ class LogPlannerTest {
       editor.setLearners(List.of(createIdentity("D")));
       replicas.put("D", createReplica("D", Condition.SYNCING, Status.READY_TO_JOIN, List.of()));
     }
-    return new ChainView(editor.buildLog(), TOPIC, 1, 0, 0, 5000, false, 0, 5000, replicas);
+    return new ChainView(editor.buildLog(), TOPIC, 1, 0, 0, 5000, false, 0, 5000, false, replicas);
   }
 
   private static ReplicaView createReplica(
