@@ -21,7 +21,8 @@ public record Catalog(
     List<AcceptedLoss> losses,
     long clusterId,
     long baseEpoch,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) int clusterVersion) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) int clusterVersion,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) List<Quota> quotas) {
 
   public int getClusterVersion() {
     return ClusterVersion.decodeField(clusterVersion);

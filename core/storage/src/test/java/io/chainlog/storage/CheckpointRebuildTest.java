@@ -241,7 +241,16 @@ final class CheckpointRebuildTest {
     var topic = new TopicDescriptor("events", 7, List.of(listedLogId), 3, 2, 0, 0);
     var catalog =
         new Catalog(
-            0, 3, List.of(topic), List.of(), List.of(), List.of(), /* clusterId= */ 9, 0, 0);
+            0,
+            3,
+            List.of(topic),
+            List.of(),
+            List.of(),
+            List.of(),
+            /* clusterId= */ 9,
+            0,
+            0,
+            List.of());
     Files.write(
         directory.resolve(CatalogRecord.FILE_NAME),
         CatalogRecord.encodeRecord(

@@ -351,6 +351,8 @@ class StatusPageTest {
                 List.of(),
                 sites,
                 ClusterVersion.LATEST,
+                List.of(),
+                List.of(),
                 List.of())));
   }
 

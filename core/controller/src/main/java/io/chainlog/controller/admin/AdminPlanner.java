@@ -11,7 +11,6 @@ import io.chainlog.controller.planning.Placement;
 import io.chainlog.controller.retention.ArchiveRules;
 import io.chainlog.controller.session.ClusterObserver;
 import io.chainlog.controller.state.Change;
-import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.NodeRecord;
 import io.chainlog.controller.state.ReplicaMove;
@@ -75,6 +74,7 @@ public final class AdminPlanner {
           TopicOperations.deleteTopic(
               getTopic(delete.topic()), viewLogs(delete.topic()), delete.preview());
       case AdminRequest.ReplaceController replace -> recordReplacement(replace);
+      case AdminRequest.SetQuota set -> QuotaOperations.setQuota(set, state);
       case AdminRequest.SetCopyLimit set -> setCopyLimit(set.bytesPerSecond());
       // Every checkpoint before a gap without request ids is already lost.
       case AdminRequest.TrimLog trim
@@ -166,17 +166,9 @@ public final class AdminPlanner {
 
   private AdminOutcome setCopyLimit(long bytesPerSecond) {
     AdminException.checkRange("bytes_per_second", bytesPerSecond, 0, Long.MAX_VALUE);
-    ClusterSettings settings = state.getSettings();
     return AdminOutcome.createResult(
         false,
-        new Change.PutSettings(
-            new ClusterSettings(
-                settings.clusterId(),
-                settings.controllerAddresses(),
-                bytesPerSecond,
-                settings.restore(),
-                state.getSettings().addressesByControllerId(),
-                settings.siteOutageWaitMs())),
+        new Change.PutSettings(state.getSettings().withCopyLimit(bytesPerSecond)),
         bytesPerSecond == 0
             ? "Copies have no rate limit."
             : "Each copy is limited to %d bytes a second.".formatted(bytesPerSecond));

@@ -8,6 +8,7 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.Quota;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
@@ -204,7 +205,11 @@ public final class Adoption {
               next.baseEpoch = knownEpoch + SKIPPED_NUMBER_COUNT;
               next.minLogId = minLogId;
             });
-    changes.add(new Change.PutSettings(settings.withClusterId(clusterId).withRestore(restore)));
+    List<Quota> quotas =
+        knownVersion > state.getTableVersion() ? catalog.quotas() : settings.quotas();
+    changes.add(
+        new Change.PutSettings(
+            settings.withClusterId(clusterId).withRestore(restore).withQuotas(quotas)));
   }
 
   private void registerNodes() {

@@ -147,7 +147,9 @@ public final class StatusBuilder {
         archives,
         sites,
         clusterVersion,
-        gateways.stream().map(GatewayStatus::createStatus).toList());
+        gateways.stream().map(GatewayStatus::createStatus).toList(),
+        settings.quotas(),
+        List.of());
   }
 
   private NodeStatus buildNode(NodeView node, int replicaCount, int headCount) {

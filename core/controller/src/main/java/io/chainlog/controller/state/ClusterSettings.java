@@ -2,6 +2,7 @@ package io.chainlog.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.Quota;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
@@ -21,7 +22,8 @@ public record ClusterSettings(
     long copyLimitBytesPerSecond,
     RestoreRecord restore,
     @JsonProperty(defaultValue = "{}") Map<String, String> addressesByControllerId,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable Long siteOutageWaitMs) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable Long siteOutageWaitMs,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) List<Quota> quotas) {
   private static final long DEFAULT_SITE_OUTAGE_WAIT_MS = 3_600_000;
 
   public ClusterSettings withRestore(RestoreRecord value) {
@@ -31,7 +33,8 @@ public record ClusterSettings(
         copyLimitBytesPerSecond,
         value,
         addressesByControllerId,
-        siteOutageWaitMs);
+        siteOutageWaitMs,
+        quotas);
   }
 
   public ClusterSettings withUnverified(UnverifiedState value) {
@@ -47,7 +50,8 @@ public record ClusterSettings(
         copyLimitBytesPerSecond,
         restore,
         addressesById,
-        siteOutageWaitMs);
+        siteOutageWaitMs,
+        quotas);
   }
 
   public ClusterSettings withClusterId(long id) {
@@ -57,7 +61,8 @@ public record ClusterSettings(
         copyLimitBytesPerSecond,
         restore,
         addressesByControllerId,
-        siteOutageWaitMs);
+        siteOutageWaitMs,
+        quotas);
   }
 
   /** Returns for how long the replicas in a site that is down are not replaced. */
@@ -72,6 +77,29 @@ public record ClusterSettings(
         copyLimitBytesPerSecond,
         restore,
         addressesByControllerId,
-        value);
+        value,
+        quotas);
+  }
+
+  public ClusterSettings withCopyLimit(long value) {
+    return new ClusterSettings(
+        clusterId,
+        controllerAddresses,
+        value,
+        restore,
+        addressesByControllerId,
+        siteOutageWaitMs,
+        quotas);
+  }
+
+  public ClusterSettings withQuotas(List<Quota> value) {
+    return new ClusterSettings(
+        clusterId,
+        controllerAddresses,
+        copyLimitBytesPerSecond,
+        restore,
+        addressesByControllerId,
+        siteOutageWaitMs,
+        List.copyOf(value));
   }
 }

@@ -53,7 +53,7 @@ public final class ClusterState {
   private @Nullable Versioned<Catalog> catalog;
 
   private ClusterSettings settings =
-      new ClusterSettings(0, List.of(), 0, RestoreRecord.NONE, Map.of(), null);
+      new ClusterSettings(0, List.of(), 0, RestoreRecord.NONE, Map.of(), null, List.of());
 
   /** The table version at which the {@link Catalog} last changed. */
   private long catalogVersion;
@@ -354,7 +354,8 @@ public final class ClusterState {
         losses,
         settings.clusterId(),
         settings.restore().baseEpoch(),
-        ClusterVersion.encodeField(clusterVersion));
+        ClusterVersion.encodeField(clusterVersion),
+        settings.quotas());
   }
 
   public long countExpectedNodes() {

@@ -3,6 +3,7 @@ package io.chainlog.cluster.admin;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.Quota;
 import io.chainlog.cluster.wire.SinceVersion;
 import io.chainlog.protocol.KeyHashType;
 import java.util.List;
@@ -189,6 +190,11 @@ public sealed interface AdminRequest {
 
   /** Caps each replica's copy rate. 0 removes the cap. */
   record SetCopyLimit(long bytesPerSecond) implements AdminRequest {}
+
+  /** Adds or replaces a {@link Quota}. A rate of 0 removes it. */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record SetQuota(Quota.Subject subject, String pattern, long bytesPerSecond)
+      implements AdminRequest {}
 
   /** Moves every replica off the node, and places no new one on it. */
   record DrainNode(String node, boolean preview) implements AdminRequest {}

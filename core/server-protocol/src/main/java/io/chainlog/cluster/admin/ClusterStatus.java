@@ -1,6 +1,7 @@
 package io.chainlog.cluster.admin;
 
 import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.Quota;
 import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
 
@@ -29,7 +30,9 @@ public record ClusterStatus(
     @SinceVersion(ClusterVersion.RELEASE_1_2) List<ArchiveStatus> archives,
     @SinceVersion(ClusterVersion.RELEASE_1_2) List<SiteStatus> sites,
     @SinceVersion(ClusterVersion.RELEASE_1_2) int clusterVersion,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) List<GatewayStatus> gateways) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) List<GatewayStatus> gateways,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) List<Quota> quotas,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) List<SenderStatus> heaviestSenders) {
 
   public ClusterStatus {
     clusterVersion = ClusterVersion.decodeField(clusterVersion);

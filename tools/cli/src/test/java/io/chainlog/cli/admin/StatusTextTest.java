@@ -32,6 +32,8 @@ class StatusTextTest {
             List.of(),
             List.of(),
             ClusterVersion.LATEST,
+            List.of(),
+            List.of(),
             List.of());
 
     assertThat(StatusText.formatStatus(status))
@@ -100,6 +102,8 @@ class StatusTextTest {
             List.of(),
             List.of(),
             ClusterVersion.LATEST,
+            List.of(),
+            List.of(),
             List.of());
 
     assertThat(StatusText.formatStatus(status))
