@@ -27,6 +27,10 @@ public enum ErrorCode {
   OFFSET_LOST(30, false),
   /** The log cannot tell whether it once held this request id. */
   REQUEST_UNDECIDABLE(31, false),
+  /**
+   * The offset is archived in an object that is missing, damaged or foreign. The message names it.
+   */
+  ARCHIVE_CORRUPT(35, false),
   /** The node is not the head. The response carries the route that the node knows. */
   NOT_HEAD(20, true),
   /** The node cannot answer reads of this log. The response carries the route that it knows. */
@@ -54,6 +58,9 @@ public enum ErrorCode {
    * concludes that the event was stored, sends it under a new id, or retries without end.
    */
   public ErrorCode convertCode(ProtocolOptions options) {
+    if (this == ARCHIVE_CORRUPT && !options.hasGrantedOptions()) {
+      return CHECKSUM_MISMATCH;
+    }
     return this == REQUEST_UNDECIDABLE && !options.hasUndecidableRequests()
         ? PAYLOAD_TOO_LARGE
         : this;

@@ -16,4 +16,13 @@ final class ErrorCodeTest {
     assertThat(code.convertCode(EXTENDED)).isEqualTo(ErrorCode.PAYLOAD_TOO_LARGE);
     assertThat(ErrorCode.OFFSET_LOST.convertCode(EXTENDED)).isEqualTo(ErrorCode.OFFSET_LOST);
   }
+
+  @Test
+  void sendsACorruptArchiveToEarlierClientsAsAFinalError() {
+    ErrorCode code = ErrorCode.ARCHIVE_CORRUPT;
+
+    assertThat(code.convertCode(ProtocolOptions.ALL)).isEqualTo(code);
+    assertThat(code.convertCode(ProtocolOptions.RELEASE_1_1))
+        .isEqualTo(ErrorCode.CHECKSUM_MISMATCH);
+  }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.archive.format.ObjectName;
-import io.chainlog.archive.read.ScanRange;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.upload.UploadJob;
@@ -118,17 +117,19 @@ class LogUploaderTest extends ArchiveFixture {
   }
 
   @Test
-  void continuesAfterTheArchivedPartOfAnAcceptedLoss() {
+  void hidesArchivedEntriesWhoseRequestsCanBeAppendedAgain() {
     log.appendBatches(10);
     ModelLog survivor = log.copyLog(2);
     log.appendBatches(10);
     log.uploadAll(store);
     survivor.appendGap(1_000_000);
+    survivor.lostRanges = List.of(new OffsetRange(30, 1_000_030));
     survivor.appendBatches(1);
     survivor.uploadAll(store);
 
-    assertThat(scanLog(ScanRange.ALL)).hasSize(63);
-    assertThat(gaps).containsExactly(new OffsetRange(60, 1_000_030));
+    assertArchiveEquals(survivor);
+    assertThat(gaps).containsExactly(new OffsetRange(30, 1_000_030));
+    assertArchiveEquals(log, 1L);
   }
 
   @Test

@@ -15,6 +15,7 @@ import io.chainlog.client.ReadResult;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
 import io.chainlog.cluster.ArchiveSettings;
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -47,6 +48,7 @@ final class ModelLog implements ClusterConnection {
   long archivedOffset;
   String digest = "";
   String failure = "";
+  List<OffsetRange> lostRanges = List.of();
   int objectBytes = 20_000;
 
   /** Runs before each answer of the controllers. */
@@ -126,7 +128,8 @@ final class ModelLog implements ClusterConnection {
             digest,
             isConfirmed,
             0,
-            failure));
+            failure,
+            lostRanges));
   }
 
   void runJob(ObjectStore store, UploadJob job) {

@@ -84,7 +84,8 @@ class ObjectFormatTest extends ArchiveFixture {
     builder.addGap(16);
     builder.addBatch(log.batches.get(3));
     store.createObject(builder.getName().formatKey(), builder.finishObject(4));
-    new StoredHistory(2, 0, 4, 4, 0, Digests.NONE).storeHistory(store, ModelLog.LOCATION);
+    new StoredHistory(2, 0, 4, 4, 0, Digests.NONE, List.of())
+        .storeHistory(store, ModelLog.LOCATION);
 
     assertThat(scanLog(ScanRange.ALL)).isEqualTo(formatEntries(log.listEntries().subList(4, 9)));
     assertThat(listProblems()).isEmpty();

@@ -1,6 +1,7 @@
 package io.chainlog.cluster;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.chainlog.cluster.wire.SinceVersion;
 
 /**
  * The state of a replica's copy of its missing ranges.
@@ -29,7 +30,10 @@ public record CopyProgress(
     /** The copy waits for a stream of its node, and so is not stalled. */
     QUEUED("other copies on this node"),
     PACED("paced to keep append latency"),
-    RESTRICTED("waiting for disk space, or for another holder to return");
+    RESTRICTED("waiting for disk space, or for another holder to return"),
+    /** No holder has the missing offsets, and the archive supplies them or has not answered. */
+    @SinceVersion(ClusterVersion.RELEASE_1_2)
+    ARCHIVE("reading from the archive");
 
     private final String description;
 

@@ -1,6 +1,7 @@
 package io.chainlog.cluster;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,15 +14,17 @@ import org.jspecify.annotations.Nullable;
  *     head refuses appends
  * @param acceptedLosses all offsets whose entries were given up. A replica can regain them from its
  *     own disk or from a returning holder, and must not serve them.
+ * @param archiveHistoryId the last history that an archiver has verified, or 0
  */
 public record RepairOrders(
     @JsonProperty(defaultValue = "[]") List<DeletionOrder> deletions,
     @JsonProperty(defaultValue = "[]") List<OffsetRange> lostRanges,
     @JsonProperty(defaultValue = "[]") List<CopyRestriction> copyRestrictions,
     @JsonProperty(defaultValue = "false") boolean outOfSpace,
-    @JsonProperty(defaultValue = "[]") List<OffsetRange> acceptedLosses) {
+    @JsonProperty(defaultValue = "[]") List<OffsetRange> acceptedLosses,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) long archiveHistoryId) {
   public static final RepairOrders NONE =
-      new RepairOrders(List.of(), List.of(), List.of(), false, List.of());
+      new RepairOrders(List.of(), List.of(), List.of(), false, List.of(), 0);
 
   /** The node copies no entry below {@code fromOffset}. */
   public record CopyRestriction(String nodeId, long fromOffset) {}

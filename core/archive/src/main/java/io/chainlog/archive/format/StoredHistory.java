@@ -2,6 +2,9 @@ package io.chainlog.archive.format;
 
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.cluster.OffsetRange;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     parent
  * @param parentId the history that owns the object that ends at {@code forkOffset}, or 0
  * @param parentDigest the digest of that object, or {@link Digests#NONE}
+ * @param lostRanges offsets that are a gap in this history, whatever the shared objects hold
  */
 public record StoredHistory(
     long historyId,
@@ -20,7 +24,11 @@ public record StoredHistory(
     long startOffset,
     long forkOffset,
     long parentId,
-    String parentDigest) {
+    String parentDigest,
+    List<OffsetRange> lostRanges) {
+  public StoredHistory {
+    lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
+  }
 
   public static @Nullable StoredHistory findHistory(
       ObjectStore store, LogLocation log, long historyId) {

@@ -6,6 +6,7 @@ import io.chainlog.archive.format.EntryBlock;
 import io.chainlog.archive.format.ObjectName;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.client.LogEntry;
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.RecordBatch;
 import java.util.ArrayDeque;
@@ -49,6 +50,7 @@ public final class ArchiveScanner {
   private final Visitor visitor;
   private final Executor executor;
   private long fromOffset;
+  private long gapEndOffset;
 
   public ArchiveScanner(ArchivedLog log, ScanRange range, Visitor visitor, Executor executor) {
     this.log = log;
@@ -104,11 +106,18 @@ public final class ArchiveScanner {
   private boolean visitBlock(EntryBlock block, List<RecordBatch> batches) {
     long firstOffset = Math.max(block.firstOffset(), fromOffset);
     if (block.isGap()) {
-      visitor.visitGap(firstOffset, block.endOffset());
+      visitGap(firstOffset, block.endOffset());
     }
     for (RecordBatch batch : batches) {
       if (batch.getTimestampMs() < range.fromTimeMs()
           || batch.getTimestampMs() >= range.toTimeMs()) {
+        continue;
+      }
+      OffsetRange lost = log.findLostRange(batch.getEndOffset() - 1);
+      if (lost != null) {
+        if (batch.getEndOffset() > firstOffset) {
+          visitGap(Math.max(fromOffset, lost.fromOffset()), lost.toOffset());
+        }
         continue;
       }
       int entryIndex = RecordBatch.HEADER_BYTES;
@@ -123,6 +132,14 @@ public final class ArchiveScanner {
       }
     }
     return true;
+  }
+
+  /** A lost range can span many batches, and overlap a stored gap. */
+  private void visitGap(long firstOffset, long endOffset) {
+    if (endOffset > gapEndOffset) {
+      visitor.visitGap(Math.max(firstOffset, gapEndOffset), endOffset);
+      gapEndOffset = endOffset;
+    }
   }
 
   private Selection selectBlocks(ObjectName name) {

@@ -11,6 +11,8 @@ import io.chainlog.archive.format.ObjectName;
 import io.chainlog.archive.format.StoredHistory;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,11 @@ public final class ArchivedLog {
 
   public long getStartOffset() {
     return history.startOffset();
+  }
+
+  /** Returns the range around {@code offset} whose entries must not be served, if there is one. */
+  public @Nullable OffsetRange findLostRange(long offset) {
+    return OffsetRanges.findRange(history.lostRanges(), offset);
   }
 
   /** Returns the last object of this history itself that starts at or below {@code offset}. */

@@ -66,7 +66,8 @@ final class HistoryPlanner {
                 candidate.archive().getStartOffset(),
                 parent.getEnd().offset(),
                 parent.getName().historyId(),
-                parent.getEnd().digest());
+                parent.getEnd().digest(),
+                status.lostRanges());
       }
     }
     return best != null ? best : planRootHistory();
@@ -83,7 +84,13 @@ final class HistoryPlanner {
                   .formatted(job.getLocation(), trimOffset));
     }
     return new StoredHistory(
-        status.historyId(), job.timeMs(), trimOffset, trimOffset, 0, Digests.NONE);
+        status.historyId(),
+        job.timeMs(),
+        trimOffset,
+        trimOffset,
+        0,
+        Digests.NONE,
+        status.lostRanges());
   }
 
   /** Considers the history's own objects that reach the trim offset. */

@@ -77,6 +77,7 @@ final class ArchiveStatusBuilder {
         progress.digest(),
         progress.historyId() == historyId,
         lagMs,
-        progress.failure());
+        progress.failure(),
+        ArchiveRules.listRangesWithLostIds(view.log()));
   }
 }

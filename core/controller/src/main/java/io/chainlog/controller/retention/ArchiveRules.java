@@ -1,9 +1,12 @@
 package io.chainlog.controller.retention;
 
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.controller.state.ArchiveProgress;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.LogRecord;
+import java.util.List;
 
 /** What the archive allows the controllers to trim. */
 public final class ArchiveRules {
@@ -25,7 +28,25 @@ public final class ArchiveRules {
   public static long computeHistoryId(ClusterState state, LogRecord log) {
     long archiveId = state.getTopicOfLog(log).value().archive().archiveId();
     long historyId = state.getHistoryId(log.chain().logId());
+    for (OffsetRange range : listRangesWithLostIds(log)) {
+      historyId = Long.rotateLeft(historyId, 21) + 31 * range.fromOffset() + range.toOffset();
+    }
     // The multiplication moves a difference in any bit into the upper ones.
     return (((historyId ^ archiveId) * 0x9e3779b97f4a7c15L) >>> 11) | 1;
+  }
+
+  /**
+   * Returns the offsets whose requests can be appended again. A history hides the entries that it
+   * shares there, so its id depends on them.
+   */
+  public static List<OffsetRange> listRangesWithLostIds(LogRecord log) {
+    return log.dataLosses().stream()
+        .filter(loss -> loss.gapEndOffset() > 0)
+        .map(
+            loss ->
+                loss.ranges().isEmpty()
+                    ? OffsetRanges.createRanges(loss.resumePosition().offset(), loss.gapEndOffset())
+                    : loss.ranges())
+        .reduce(List.of(), OffsetRanges::mergeRanges);
   }
 }

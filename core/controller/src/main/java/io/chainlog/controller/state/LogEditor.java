@@ -42,6 +42,7 @@ public final class LogEditor {
   private @Nullable LogPosition referencePosition;
   private @Nullable ReplicaMove move;
   private @Nullable ArchiveProgress archive;
+  private long archiveHistoryId;
 
   LogEditor(LogRecord log) {
     var chain = log.chain();
@@ -64,6 +65,7 @@ public final class LogEditor {
     referencePosition = log.referencePosition();
     move = log.move();
     archive = log.archive();
+    archiveHistoryId = chain.repairs().archiveHistoryId();
     lossPreviewEpoch = log.lossPreviewEpoch();
     lossPreviewPosition = log.lossPreviewPosition();
   }
@@ -278,8 +280,10 @@ public final class LogEditor {
     return this;
   }
 
+  /** Nodes keep reading the last verified history until another one is verified. */
   public LogEditor setArchive(ArchiveProgress value) {
     archive = value;
+    archiveHistoryId = value.historyId() == 0 ? archiveHistoryId : value.historyId();
     return this;
   }
 
@@ -321,7 +325,12 @@ public final class LogEditor {
             requiresLeaseWait,
             trimOffset,
             new RepairOrders(
-                List.copyOf(deletions), lostRanges, restrictions, outOfSpace, acceptedLosses));
+                List.copyOf(deletions),
+                lostRanges,
+                restrictions,
+                outOfSpace,
+                acceptedLosses,
+                archiveHistoryId));
     return new LogRecord(
         original.topic(),
         original.index(),

@@ -1,5 +1,8 @@
 package io.chainlog.cluster.admin;
 
+import io.chainlog.cluster.OffsetRange;
+import java.util.List;
+
 /**
  * How far one log is archived.
  *
@@ -12,6 +15,7 @@ package io.chainlog.cluster.admin;
  * @param lagMs how long the oldest entry after {@code archivedOffset} has waited, or 0 if there is
  *     none
  * @param failure why the last attempt to archive failed, or empty
+ * @param lostRanges the offsets that were given up together with their request ids
  */
 public record ArchivedLogStatus(
     int log,
@@ -22,4 +26,5 @@ public record ArchivedLogStatus(
     String digest,
     boolean confirmed,
     long lagMs,
-    String failure) {}
+    String failure,
+    List<OffsetRange> lostRanges) {}

@@ -25,7 +25,9 @@ public record MemoryBudget(long maxHeapBytes) {
     READ_AHEAD(3),
     /** Batches in responses that the client loops have not encoded. */
     RESPONSES(3),
-    COPIES(4),
+    COPIES(2),
+    /** Batches and indexes that were read from an archive. */
+    ARCHIVE_READS(2),
     /** Parsed request bodies, and the entries of responses that HTTP clients do not read. */
     HTTP(6),
     /** Converted batches of Kafka producers, and fetch responses until they are written. */

@@ -46,6 +46,7 @@ public final class HttpError extends RuntimeException {
       case REQUEST_EXPIRED, REQUEST_UNDECIDABLE, OFFSET_TRIMMED, OFFSET_LOST ->
           HttpResponseStatus.GONE;
       case OFFSET_OUT_OF_RANGE -> HttpResponseStatus.REQUESTED_RANGE_NOT_SATISFIABLE;
+      case ARCHIVE_CORRUPT -> HttpResponseStatus.BAD_GATEWAY;
       default ->
           code.isRetryable()
               ? HttpResponseStatus.SERVICE_UNAVAILABLE

@@ -68,7 +68,7 @@ final class TrimmedEntriesAreArchived {
           @Override
           public boolean visitEntry(LogEntry entry) {
             requireThat(
-                entry.getOffset() == nextOffset++ && wasCommitted(log, entry.getBatch()), entry);
+                entry.getOffset() == nextOffset++ && log.containsBatch(entry.getBatch()), entry);
             return true;
           }
 
