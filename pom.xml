@@ -17,6 +17,7 @@
     <module>core/server-protocol</module>
     <module>core/storage</module>
     <module>core/replication</module>
+    <module>core/gateway</module>
     <module>core/controller</module>
     <module>core/archive</module>
     <module>runtime/archiver</module>

@@ -11,6 +11,16 @@ import java.util.List;
  */
 public record LogRoute(int logId, long epoch, List<String> addresses) {
   /**
+   * A route with at least this epoch lists a gateway and its spare instead of the chain. It is
+   * valid for every log.
+   */
+  public static final long MIN_GATEWAY_EPOCH = 1L << 62;
+
+  public boolean isGatewayRoute() {
+    return epoch >= MIN_GATEWAY_EPOCH;
+  }
+
+  /**
    * Compares this route with another of the same log. Within one epoch, members only become
    * serving.
    */

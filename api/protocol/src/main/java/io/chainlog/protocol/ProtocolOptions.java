@@ -45,6 +45,11 @@ public record ProtocolOptions(int bits) {
     return new ProtocolOptions(bits & ALL.bits);
   }
 
+  /** Returns the options that a gateway grants. It follows the heads itself. */
+  public ProtocolOptions selectGatewayOptions() {
+    return new ProtocolOptions(bits & ALL.bits & ~STREAM_DECLARATIONS);
+  }
+
   public boolean isSupported() {
     return (bits & REQUIRED.bits) == REQUIRED.bits;
   }

@@ -149,6 +149,22 @@ public sealed interface Request {
   /** Ends the subscription with this correlation id. It has no response. */
   record Unsubscribe(int correlationId, int logId) implements LogRequest {}
 
+  /** A request that only a gateway may send to a node. */
+  sealed interface GatewayRequest extends Request {}
+
+  /**
+   * Assigns the connection's later appends to a stream, which the node treats like a connection of
+   * its own. It has no response.
+   *
+   * @param isNew replaces the stream at {@code streamIndex}, or adds one at the next unused index
+   * @param principal the credential id of a new stream's device
+   */
+  record SelectStream(int correlationId, int streamIndex, boolean isNew, String principal)
+      implements GatewayRequest {}
+
+  /** Answered by the bytes that the connection may have unanswered in each log. */
+  record GetCredit(int correlationId) implements GatewayRequest {}
+
   /** An operator's request, which the node relays to the controller leader. */
   record Admin(int correlationId, String json) implements Request {}
 }

@@ -50,6 +50,8 @@ public final class RequestCodec {
   private static final int WATCH_ROUTE = 40;
   private static final int REPORT_LATE_APPEND = 41;
 
+  private static final int SELECT_STREAM = 60;
+  private static final int GET_CREDIT = 61;
   private static final int CONNECTED_FLAG = 1;
   private static final int REJECTED_FLAG = 2;
 
@@ -72,6 +74,13 @@ public final class RequestCodec {
         output.writeLong(group.maxPriorRequestId());
       }
       output.writeBytes(group.entries());
+    } else if (request instanceof Request.SelectStream selection) {
+      beginFrame(output, SELECT_STREAM, correlationId)
+          .writeInt(selection.streamIndex())
+          .writeBoolean(selection.isNew());
+      writeString(output, selection.principal());
+    } else if (request instanceof Request.GetCredit) {
+      beginFrame(output, GET_CREDIT, correlationId);
     } else if (request instanceof Request.DeclareStream declaration) {
       beginLogFrame(output, DECLARE_STREAM, declaration)
           .writeLong(declaration.headEpoch())
@@ -182,6 +191,9 @@ public final class RequestCodec {
       case APPEND_CONDITIONAL_GROUP_TYPE ->
           new Request.AppendGroup(
               id, frame.readInt(), frame.readLong(), frame.readLong(), readGroup(frame));
+      case SELECT_STREAM ->
+          new Request.SelectStream(id, frame.readInt(), frame.readBoolean(), readString(frame));
+      case GET_CREDIT -> new Request.GetCredit(id);
       case DECLARE_STREAM ->
           new Request.DeclareStream(id, frame.readInt(), frame.readLong(), frame.readLong());
       case READ ->

@@ -27,7 +27,7 @@ public final class AppendRefusals {
   /** Refuses an append that the driver has found invalid, in the order of its arrival. */
   public static void refuseInvalidAppend(
       ClientConnection connection, int logId, String clientId, Response.Refused refusal) {
-    connection.getDroppedAppends().recordDrop(Stage.ARRIVAL, logId, clientId);
+    connection.getAppendSender().getDroppedAppends().recordDrop(Stage.ARRIVAL, logId, clientId);
     connection.sendResponse(refusal);
   }
 
@@ -41,7 +41,10 @@ public final class AppendRefusals {
   /** Drops {@code append} now, and returns the correlation id for a refusal that comes later. */
   public static int deferRefusal(ClientConnection connection, AppendView append, Stage stage) {
     if (!append.isGroup()) {
-      connection.getDroppedAppends().recordDrop(stage, append.getLogId(), append.getClientId());
+      connection
+          .getAppendSender()
+          .getDroppedAppends()
+          .recordDrop(stage, append.getLogId(), append.getClientId());
     }
     return append.getCorrelationId();
   }

@@ -8,7 +8,9 @@ import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.Response;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -136,6 +138,21 @@ public final class ChainTable {
   /** Until then, the controllers may have lost the disks that listed the cluster's topics. */
   public boolean hasHadLog() {
     return !chains.isEmpty() || !deletedTopicsByLogId.isEmpty();
+  }
+
+  /** Returns the refusal of a request for {@code subject}, which this current table lacks. */
+  public Response.Refused createAbsenceRefusal(int correlationId, ErrorCode code, String subject) {
+    return !hasHadLog()
+        ? new Response.Refused(
+            correlationId,
+            ErrorCode.UNAVAILABLE,
+            subject + " is unknown, and the controllers know no topic yet",
+            null)
+        : new Response.Refused(correlationId, code, subject + " does not exist", null);
+  }
+
+  public static String formatDeletion(TopicDescriptor topic) {
+    return "topic=%s with topicId=%d was deleted".formatted(topic.name(), topic.topicId());
   }
 
   public long getVersion() {

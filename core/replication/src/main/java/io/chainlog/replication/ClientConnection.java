@@ -3,6 +3,7 @@ package io.chainlog.replication;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.Response;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's connection as the replicas see it; compared by identity. Sends are queued until the
@@ -30,6 +31,24 @@ public interface ClientConnection {
 
   /** Returns the same object for the life of the connection. */
   DeclaredEpochs getDeclaredEpochs();
+
+  /** Returns the id of the client's credential, or an empty string without security. */
+  default String getPrincipal() {
+    return "";
+  }
+
+  /**
+   * Returns the same object for the life of the connection, or null unless it may be a gateway's.
+   */
+  default @Nullable ForwardedStreams findForwardedStreams() {
+    return null;
+  }
+
+  /** Returns the sender of an append that arrives now: the selected stream, or this connection. */
+  default ClientConnection getAppendSender() {
+    ForwardedStreams streams = findForwardedStreams();
+    return streams == null ? this : streams.getSelectedStream();
+  }
 
   /** Returns the limit for new entries. A retry of a stored entry may exceed it. */
   default int getMaxPayloadBytes() {

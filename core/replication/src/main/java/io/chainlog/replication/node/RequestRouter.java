@@ -25,6 +25,7 @@ final class RequestRouter {
   private final ChainTable table;
   private final TableBarrier tableBarrier;
   private final RouteWatchers routeWatchers;
+  private final GatewayLinks gatewayLinks;
   private final IntFunction<@Nullable Replica> replicaFinder;
 
   private final ConnectionRegistry connections = new ConnectionRegistry();
@@ -40,11 +41,12 @@ final class RequestRouter {
     this.table = node.getTable();
     this.tableBarrier = tableBarrier;
     this.replicaFinder = replicaFinder;
+    this.gatewayLinks = new GatewayLinks(node.getMemoryLimits());
     this.routeWatchers =
         new RouteWatchers(node.getScheduler(), table::createRoute, this::isListedAsHead);
     table.addRouteListener(routeWatchers::handleChainChange);
     table.addDeletionListener(
-        (topic, logId) -> routeWatchers.handleLogDeletion(logId, formatDeletion(topic)));
+        (topic, logId) -> routeWatchers.handleLogDeletion(logId, ChainTable.formatDeletion(topic)));
   }
 
   ConnectionRegistry getConnections() {
@@ -54,7 +56,7 @@ final class RequestRouter {
   void handleAppend(ClientConnection connection, AppendView append) {
     Replica replica = replicaFinder.apply(append.getLogId());
     if (replica != null) {
-      replica.handleAppend(connection, append);
+      replica.handleAppend(connection.getAppendSender(), append);
     } else {
       int correlationId =
           AppendRefusals.deferRefusal(connection, append, DroppedAppends.Stage.ARRIVAL);
@@ -101,6 +103,7 @@ final class RequestRouter {
                 /* isLogKnown= */ table.findChain(declaration.logId()) != null,
                 node.getScheduler().getMonotonicNanos());
       }
+      case Request.GatewayRequest control -> gatewayLinks.handleRequest(connection, control);
       case Request.AppendGroup group -> handleAppend(connection, AppendView.wrapGroup(group));
       case Request.Append append ->
           handleAppend(
@@ -126,6 +129,7 @@ final class RequestRouter {
   void handleClientClose(ClientConnection connection) {
     connection.getAppendLoad().markClosed();
     connections.removeConnection(connection);
+    gatewayLinks.handleClientClose(connection);
     routeWatchers.handleClientClose(connection);
     for (int logId :
         Objects.requireNonNullElse(subscribedLogIds.remove(connection), Set.<Integer>of())) {
@@ -191,7 +195,7 @@ final class RequestRouter {
     if (deleted != null) {
       connection.sendResponse(
           new Response.Refused(
-              correlationId, ErrorCode.UNKNOWN_TOPIC, formatDeletion(deleted), null));
+              correlationId, ErrorCode.UNKNOWN_TOPIC, ChainTable.formatDeletion(deleted), null));
     } else if (table.findChain(logId) == null) {
       refuseUnknown(connection, correlationId, ErrorCode.UNKNOWN_LOG, "logId=" + logId);
     } else {
@@ -204,22 +208,11 @@ final class RequestRouter {
     }
   }
 
-  private static String formatDeletion(TopicDescriptor topic) {
-    return "topic=%s with topicId=%d was deleted".formatted(topic.name(), topic.topicId());
-  }
-
   /** Only a node in contact with the controllers can tell that something does not exist. */
   private void refuseUnknown(
       ClientConnection connection, int correlationId, ErrorCode code, String subject) {
     if (table.getVersion() > 0 && node.hasMajorityContact()) {
-      connection.sendResponse(
-          table.hasHadLog()
-              ? new Response.Refused(correlationId, code, subject + " does not exist", null)
-              : new Response.Refused(
-                  correlationId,
-                  ErrorCode.UNAVAILABLE,
-                  subject + " is unknown, and the controllers know no topic yet",
-                  null));
+      connection.sendResponse(table.createAbsenceRefusal(correlationId, code, subject));
     } else {
       refuseWithoutTable(connection, correlationId);
     }

@@ -9,6 +9,8 @@ import io.chainlog.replication.AppendLoad;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DeclaredEpochs;
 import io.chainlog.replication.DroppedAppends;
+import io.chainlog.replication.ForwardedStreams;
+import io.chainlog.transport.security.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.Socket;
@@ -41,6 +43,7 @@ final class ClientChannel implements ClientConnection {
   private final AppendLoad appendLoad = new AppendLoad();
   private final DeclaredEpochs declaredEpochs = new DeclaredEpochs();
   private final DroppedAppends droppedAppends;
+  private final @Nullable ForwardedStreams forwardedStreams;
 
   /** The bytes of batches that the core has sent and the client loop has not encoded yet. */
   private final AtomicLong transitBytes = new AtomicLong();
@@ -67,6 +70,22 @@ final class ClientChannel implements ClientConnection {
     this.loop = loop;
     this.session = session;
     this.droppedAppends = new DroppedAppends(loop.getDropBudget());
+    Permissions permissions = session.credential().permissions();
+    // A forwarder names the principal of each stream, which only an administrator could too.
+    this.forwardedStreams =
+        permissions.allowsActionOnAllTopics(Permissions.Action.ADMIN)
+            ? new ForwardedStreams(this)
+            : null;
+  }
+
+  @Override
+  public String getPrincipal() {
+    return session.credential().id();
+  }
+
+  @Override
+  public @Nullable ForwardedStreams findForwardedStreams() {
+    return forwardedStreams;
   }
 
   @Override

@@ -166,6 +166,8 @@ final class RequestDispatcher {
       // A declaration only restricts appends, and names a connection by its secret id.
       case Request.Ping _, Request.GrantCredit _, Request.Unsubscribe _, Request.DeclareStream _ ->
           true;
+      // The core refuses them unless the connection may forward.
+      case Request.GatewayRequest _ -> true;
       case Request.GetTopic topic ->
           authorizeTopic(refuser, topic.name(), permissions::coversTopic);
       case Request.GetRoute route -> authorizeLog(refuser, route.logId(), permissions::coversTopic);

@@ -1,0 +1,111 @@
+package io.chainlog.gateway;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which gateways a device uses. Each rule has one gateway that applies it, so two that do
+ * not reach each other do not undo each other's moves. No promise depends on these decisions.
+ */
+final class AssignmentPlanner {
+  /** A gateway gets devices back only after it has been available for this long. */
+  private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final PeerGateways peers;
+
+  AssignmentPlanner(PeerGateways peers) {
+    this.peers = peers;
+  }
+
+  /** Returns a new device's assignment, or null if no gateway is available. */
+  @Nullable GatewayAssignment planFirstAssignment(int seed) {
+    int primary = findPreferredNumber(seed, GatewayAssignment.NO_GATEWAY);
+    return primary == GatewayAssignment.NO_GATEWAY
+        ? null
+        : new GatewayAssignment(0, seed, primary, findPreferredNumber(seed, primary));
+  }
+
+  /** Returns the replacement of an assignment with an unavailable gateway, or null. */
+  @Nullable GatewayAssignment planRepair(GatewayAssignment current) {
+    int local = getLocalNumber();
+    boolean hasSpare = peers.isAvailable(current.spare());
+    if (peers.isAvailable(current.primary())) {
+      boolean isResponsible = local == current.primary() || local == current.spare();
+      int spare =
+          isResponsible && !hasSpare
+              ? findPreferredNumber(current.seed(), current.primary())
+              : GatewayAssignment.NO_GATEWAY;
+      return spare == GatewayAssignment.NO_GATEWAY
+          ? null
+          : current.moveTo(current.primary(), spare);
+    }
+    if (hasSpare && local != current.spare() && local != current.primary()) {
+      return null;
+    }
+    int primary =
+        hasSpare
+            ? current.spare()
+            : findPreferredNumber(current.seed(), GatewayAssignment.NO_GATEWAY);
+    return primary == GatewayAssignment.NO_GATEWAY
+        ? null
+        : current.moveTo(primary, findPreferredNumber(current.seed(), primary));
+  }
+
+  /** Returns the assignment in which the spare, if it is available, is the primary. */
+  @Nullable GatewayAssignment planSwap(GatewayAssignment current) {
+    return peers.isAvailable(current.spare())
+        ? current.moveTo(current.spare(), current.primary())
+        : null;
+  }
+
+  /**
+   * Returns the next step to the device's two preferred gateways, or null. The primary names the
+   * preferred one as the spare, and that one takes over once the device has connected to it.
+   */
+  @Nullable GatewayAssignment planRebalance(
+      GatewayAssignment current, boolean reachesAllHeads, long nowNanos) {
+    PeerGateways.Peer local = peers.findLocalPeer();
+    PeerGateways.Peer primary = peers.findPeer(current.primary());
+    long limitNanos = nowNanos - STABLE_NANOS;
+    if (local == null || primary == null || !local.isAvailableSince(limitNanos)) {
+      return null;
+    }
+    int seed = current.seed();
+    if (local == primary) {
+      PeerGateways.Peer spare = peers.findPreferredPeer(seed, peer -> peer != local);
+      return spare == null
+              || spare.getNumber() == current.spare()
+              || !spare.isAvailableSince(limitNanos)
+          ? null
+          : current.moveTo(current.primary(), spare.getNumber());
+    }
+    return local.getNumber() == current.spare()
+            && reachesAllHeads
+            && local.computeRank(seed) > primary.computeRank(seed)
+        ? planSwap(current)
+        : null;
+  }
+
+  int getLocalNumber() {
+    PeerGateways.Peer local = peers.findLocalPeer();
+    return local == null ? -1 : local.getNumber();
+  }
+
+  /** Returns the addresses of the registered gateways of {@code assignment}. */
+  List<String> listAddresses(GatewayAssignment assignment) {
+    return Stream.of(assignment.primary(), assignment.spare())
+        .map(peers::findPeer)
+        .filter(Objects::nonNull)
+        .map(PeerGateways.Peer::getClientAddress)
+        .toList();
+  }
+
+  private int findPreferredNumber(int seed, int excludedNumber) {
+    PeerGateways.Peer peer =
+        peers.findPreferredPeer(seed, candidate -> candidate.getNumber() != excludedNumber);
+    return peer == null ? GatewayAssignment.NO_GATEWAY : peer.getNumber();
+  }
+}

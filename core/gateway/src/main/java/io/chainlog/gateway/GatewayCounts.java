@@ -1,0 +1,19 @@
+package io.chainlog.gateway;
+
+/**
+ * A snapshot of a gateway's counters and gauges.
+ *
+ * @param appendCount the appends that devices have sent
+ * @param repeatCount the attempts that the gateway has repeated by itself
+ * @param flushCount the writes to its links
+ * @param takeoverCount the routes that have moved a device away from a failed gateway
+ * @param heldBytes the memory of the unanswered appends
+ * @param unreachableNodeCount the members and standbys without a responsive link
+ */
+public record GatewayCounts(
+    long appendCount,
+    long repeatCount,
+    long flushCount,
+    long takeoverCount,
+    long heldBytes,
+    int unreachableNodeCount) {}

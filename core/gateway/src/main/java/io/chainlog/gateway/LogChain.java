@@ -1,0 +1,125 @@
+package io.chainlog.gateway;
+
+import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest known route of one log, and the links to its members. The first three hold a long
+ * poll, so the route stays current while this gateway does not reach the controllers.
+ */
+final class LogChain {
+  private static final int WATCHED_MEMBER_COUNT = 3;
+
+  private final NodeLinks nodes;
+  private final Runnable routeListener;
+
+  /** The number of the connection on which each node holds this log's poll. */
+  private final Map<NodeLink, Long> pollConnections = new HashMap<>();
+
+  private LogRoute route;
+
+  LogChain(NodeLinks nodes, LogRoute route, Runnable routeListener) {
+    this.nodes = nodes;
+    this.route = route;
+    this.routeListener = routeListener;
+  }
+
+  int getLogId() {
+    return route.logId();
+  }
+
+  List<String> getAddresses() {
+    return route.addresses();
+  }
+
+  @Nullable NodeLink findHead() {
+    return findMember(0);
+  }
+
+  @Nullable NodeLink findMember(int index) {
+    return index < route.addresses().size() ? nodes.findLink(route.addresses().get(index)) : null;
+  }
+
+  /** Takes the table's route. Within an epoch, a member's address may have changed. */
+  void applyTableRoute(LogRoute tableRoute) {
+    if (tableRoute.epoch() >= route.epoch() && !tableRoute.equals(route)) {
+      route = tableRoute;
+      routeListener.run();
+    }
+  }
+
+  /** Takes the route in a node's response, if it has a newer one. */
+  void learnRoute(Response response) {
+    LogRoute received =
+        switch (response) {
+          case Response.Route answer -> answer.route();
+          case Response.Refused refusal -> refusal.route();
+          case Response.OutcomeUnknown unknown -> unknown.route();
+          default -> null;
+        };
+    if (received != null && received.isNewerThan(route.epoch(), route.addresses().size())) {
+      route = received;
+      routeListener.run();
+    }
+  }
+
+  /** Sends the polls that are missing. */
+  void renewPolls() {
+    pollConnections
+        .entrySet()
+        .removeIf(poll -> poll.getKey().getAppendLink().getConnectionNumber() != poll.getValue());
+    for (int index = 0; index < WATCHED_MEMBER_COUNT; index++) {
+      NodeLink member = findMember(index);
+      if (member != null && member.getAppendLink().isUsable()) {
+        sendPoll(member);
+      }
+    }
+  }
+
+  private void sendPoll(NodeLink member) {
+    Uplink link = member.getAppendLink();
+    if (pollConnections.putIfAbsent(member, link.getConnectionNumber()) == null) {
+      link.sendQuery(
+          id ->
+              new Request.WatchRoute(
+                  id,
+                  route.logId(),
+                  route.epoch(),
+                  route.addresses().size(),
+                  /* watchesAllMembers= */ true),
+          response -> {
+            pollConnections.remove(member);
+            learnRoute(response);
+            if (response instanceof Response.Route) {
+              renewPolls();
+            }
+          });
+    }
+  }
+
+  /** Tells the first responsive follower that the head has not answered for {@code waitedNanos}. */
+  void reportSilentHead(long waitedNanos, boolean isConnected) {
+    for (int index = 1; index < route.addresses().size(); index++) {
+      NodeLink follower = findMember(index);
+      if (follower != null && follower.isResponsive()) {
+        follower
+            .getAppendLink()
+            .sendRequest(
+                new Request.ReportLateAppend(
+                    // No handler has a negative id, and a refusal of id 0 would close the link.
+                    -1,
+                    route.logId(),
+                    route.addresses().getFirst(),
+                    (int) Math.min(TimeUnit.NANOSECONDS.toMillis(waitedNanos), Integer.MAX_VALUE),
+                    isConnected));
+        return;
+      }
+    }
+  }
+}

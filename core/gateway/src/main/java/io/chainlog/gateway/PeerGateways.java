@@ -1,0 +1,190 @@
+package io.chainlog.gateway;
+
+import io.chainlog.cluster.GatewayDescriptor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The registered gateways, and whether this one reaches them. An idle link is probed twice a
+ * second, and at once when a device reports that gateway as late. A false suspicion only moves
+ * devices.
+ */
+final class PeerGateways {
+  private static final long SUSPICION_NANOS = TimeUnit.MILLISECONDS.toNanos(70);
+  private static final long HANDSHAKE_SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** One registered gateway. The local one has no link. */
+  static final class Peer {
+    private final GatewayDescriptor descriptor;
+    private final @Nullable Uplink link;
+    private final long hash;
+    private int number;
+    private boolean isAvailable = true;
+    private long availableNanos;
+
+    private Peer(GatewayDescriptor descriptor, @Nullable Uplink link, long nowNanos) {
+      this.descriptor = descriptor;
+      this.link = link;
+      this.hash = mixBits(descriptor.gatewayId().hashCode());
+      this.availableNanos = nowNanos;
+    }
+
+    /** Returns a hash of the id that no other registered gateway has. */
+    int getNumber() {
+      return number;
+    }
+
+    String getClientAddress() {
+      return descriptor.clientAddress();
+    }
+
+    boolean isAvailable() {
+      return isAvailable;
+    }
+
+    boolean isAvailableSince(long limitNanos) {
+      return isAvailable && availableNanos - limitNanos <= 0;
+    }
+
+    /** Rendezvous hashing: the devices of a gateway have their next choices all over the others. */
+    long computeRank(int seed) {
+      return mixBits(hash + seed);
+    }
+  }
+
+  private final GatewayContext context;
+  private final Runnable failureListener;
+  private final Map<Integer, Peer> peersByNumber = new HashMap<>();
+  private List<Peer> peers = List.of();
+  private @Nullable Peer localPeer;
+  private boolean isStopping;
+
+  PeerGateways(GatewayContext context, Runnable failureListener) {
+    this.context = context;
+    this.failureListener = failureListener;
+  }
+
+  /** Returns this gateway, or null while it is not registered. */
+  @Nullable Peer findLocalPeer() {
+    return localPeer;
+  }
+
+  @Nullable Peer findPeer(int number) {
+    return peersByNumber.get(number);
+  }
+
+  boolean isAvailable(int number) {
+    Peer peer = findPeer(number);
+    return peer != null && peer.isAvailable;
+  }
+
+  /** Returns the available gateway with the highest rank that passes {@code filter}, if any. */
+  @Nullable Peer findPreferredPeer(int seed, Predicate<Peer> filter) {
+    Peer preferred = null;
+    for (Peer peer : peers) {
+      if (peer.isAvailable
+          && filter.test(peer)
+          && (preferred == null || peer.computeRank(seed) > preferred.computeRank(seed))) {
+        preferred = peer;
+      }
+    }
+    return preferred;
+  }
+
+  /** Follows the table's list, which every gateway has in the same order. */
+  void refreshPeers() {
+    var formerPeers = new LinkedHashMap<GatewayDescriptor, Peer>();
+    peers.forEach(peer -> formerPeers.put(peer.descriptor, peer));
+    var listedPeers = new ArrayList<Peer>();
+    peersByNumber.clear();
+    localPeer = null;
+    for (GatewayDescriptor descriptor : context.table.getGateways()) {
+      Peer peer =
+          Objects.requireNonNullElseGet(
+              formerPeers.remove(descriptor), () -> createPeer(descriptor));
+      peer.number = Math.floorMod(peer.hash, GatewayAssignment.NUMBER_COUNT - 1) + 1;
+      while (peersByNumber.putIfAbsent(peer.number, peer) != null) {
+        peer.number = peer.number % (GatewayAssignment.NUMBER_COUNT - 1) + 1;
+      }
+      listedPeers.add(peer);
+      if (peer.link == null) {
+        localPeer = peer;
+        peer.isAvailable = !isStopping;
+      }
+    }
+    peers = listedPeers;
+    for (Peer removed : formerPeers.values()) {
+      if (removed.link != null) {
+        removed.link.closeConnection();
+      }
+    }
+    failureListener.run();
+  }
+
+  private Peer createPeer(GatewayDescriptor descriptor) {
+    Uplink link =
+        descriptor.gatewayId().equals(context.environment.gatewayId())
+            ? null
+            : new Uplink(context, descriptor.peerAddress(), _ -> updateAvailability());
+    return new Peer(descriptor, link, context.getNowNanos());
+  }
+
+  /** Makes this gateway unavailable in its own view. */
+  void beginStop() {
+    isStopping = true;
+    refreshPeers();
+  }
+
+  void probePeer(String clientAddress, long nowNanos) {
+    for (Peer peer : peers) {
+      if (peer.link != null && peer.getClientAddress().equals(clientAddress)) {
+        peer.link.sendProbe(nowNanos);
+      }
+    }
+  }
+
+  void handleTick(long nowNanos) {
+    for (Peer peer : peers) {
+      if (peer.link != null) {
+        peer.link.handleTick(nowNanos);
+      }
+    }
+    updateAvailability();
+  }
+
+  private void updateAvailability() {
+    boolean hasNewFailure = false;
+    for (Peer peer : peers) {
+      Uplink link = peer.link;
+      if (link == null) {
+        continue;
+      }
+      boolean isAvailable =
+          !link.hasFailed()
+              && link.getSilenceNanos()
+                  < (link.isReady() ? SUSPICION_NANOS : HANDSHAKE_SUSPICION_NANOS);
+      if (isAvailable != peer.isAvailable) {
+        peer.isAvailable = isAvailable;
+        peer.availableNanos = context.getNowNanos();
+        hasNewFailure |= !isAvailable;
+      }
+    }
+    if (hasNewFailure) {
+      failureListener.run();
+    }
+  }
+
+  /** The finalizer of SplitMix64. */
+  private static long mixBits(long value) {
+    long bits = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+    bits = (bits ^ (bits >>> 27)) * 0x94d049bb133111ebL;
+    return bits ^ (bits >>> 31);
+  }
+}

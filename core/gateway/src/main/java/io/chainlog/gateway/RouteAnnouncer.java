@@ -1,0 +1,212 @@
+package io.chainlog.gateway;
+
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.replication.ClientConnection;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Holds the devices' route polls, and answers them when a device should use other gateways. */
+final class RouteAnnouncer {
+  /** Each device is examined once in this many ticks, which also paces a rebalance. */
+  private static final int SWEEP_TICK_COUNT = 300;
+
+  /** Bounds the moves of a device between gateways that suspect each other. */
+  private static final long MIN_TAKEOVER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A rebalance leaves a device alone for this long after its route has changed. */
+  private static final long MIN_REBALANCE_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private record Poll(int correlationId, long epoch) {}
+
+  private static final class Watcher {
+    final ClientConnection device;
+    final Map<Integer, Poll> pollsByLogId = HashMap.newHashMap(1);
+
+    /** The highest gateway epoch that the device has named or received here, or 0. */
+    long epoch;
+
+    long epochNanos;
+
+    /** The highest move count from which this gateway has replaced a primary, and when. */
+    int takeoverMoveCount = -1;
+
+    long takeoverNanos;
+
+    Watcher(ClientConnection device) {
+      this.device = device;
+    }
+  }
+
+  private final GatewayContext context;
+  private final AssignmentPlanner planner;
+  private final Map<ClientConnection, Watcher> watchers = new LinkedHashMap<>();
+  private final ArrayDeque<Watcher> unsweptWatchers = new ArrayDeque<>();
+  private int sweepTickCount;
+
+  RouteAnnouncer(GatewayContext context, PeerGateways peers) {
+    this.context = context;
+    this.planner = new AssignmentPlanner(peers);
+  }
+
+  /** Returns the route of each log for {@code device}, or null if no gateway is available. */
+  @Nullable List<LogRoute> createRoutes(ClientConnection device, List<Integer> logIds) {
+    GatewayAssignment assignment = findAssignment(getOrCreateWatcher(device));
+    if (assignment == null) {
+      return null;
+    }
+    List<String> addresses = planner.listAddresses(assignment);
+    return logIds.stream()
+        .map(logId -> new LogRoute(logId, assignment.encodeEpoch(), addresses))
+        .toList();
+  }
+
+  private @Nullable GatewayAssignment findAssignment(Watcher watcher) {
+    GatewayAssignment assignment;
+    if (watcher.epoch == 0) {
+      assignment =
+          planner.planFirstAssignment(
+              context.environment.random().nextInt(GatewayAssignment.SEED_COUNT));
+    } else {
+      GatewayAssignment known = GatewayAssignment.decodeEpoch(watcher.epoch);
+      assignment = Objects.requireNonNullElse(planner.planRepair(known), known);
+    }
+    if (assignment != null) {
+      recordEpoch(watcher, assignment.encodeEpoch());
+    }
+    return assignment;
+  }
+
+  void handlePoll(ClientConnection device, Request.WatchRoute request) {
+    Watcher watcher = getOrCreateWatcher(device);
+    var poll = new Poll(request.correlationId(), request.epoch());
+    watcher.pollsByLogId.remove(request.logId());
+    if (poll.epoch() >= LogRoute.MIN_GATEWAY_EPOCH) {
+      recordEpoch(watcher, poll.epoch());
+    }
+    // The device may have a node's route, or have moved since it last used this log.
+    GatewayAssignment newer =
+        poll.epoch() < Math.max(watcher.epoch, LogRoute.MIN_GATEWAY_EPOCH)
+            ? findAssignment(watcher)
+            : null;
+    if (newer != null) {
+      sendRoute(watcher, request.logId(), poll, newer);
+    } else if (!answerPoll(watcher, request.logId(), poll, planner::planRepair)) {
+      watcher.pollsByLogId.put(request.logId(), poll);
+    }
+  }
+
+  /** Moves the devices of unavailable gateways. */
+  void repairAssignments() {
+    watchers.values().forEach(watcher -> answerPolls(watcher, planner::planRepair));
+  }
+
+  /** Makes this gateway the primary of {@code device}, if it is the spare. */
+  void takeOverDevice(ClientConnection device) {
+    swapGateways(device, current -> current.spare() == planner.getLocalNumber());
+  }
+
+  /** Moves {@code device} to its spare, if this gateway is the primary. */
+  void handOverDevice(ClientConnection device) {
+    swapGateways(device, current -> current.primary() == planner.getLocalNumber());
+  }
+
+  private void swapGateways(ClientConnection device, Predicate<GatewayAssignment> condition) {
+    Watcher watcher = watchers.get(device);
+    if (watcher != null) {
+      answerPolls(watcher, current -> condition.test(current) ? planner.planSwap(current) : null);
+    }
+  }
+
+  void handleTick(boolean reachesAllHeads, long nowNanos) {
+    if (sweepTickCount == 0) {
+      sweepTickCount = SWEEP_TICK_COUNT;
+      unsweptWatchers.addAll(watchers.values());
+    }
+    for (int count = Math.ceilDiv(unsweptWatchers.size(), sweepTickCount--); count > 0; count--) {
+      Watcher watcher = unsweptWatchers.remove();
+      answerPolls(watcher, planner::planRepair);
+      if (nowNanos - watcher.epochNanos >= MIN_REBALANCE_AGE_NANOS) {
+        answerPolls(watcher, current -> planner.planRebalance(current, reachesAllHeads, nowNanos));
+      }
+    }
+  }
+
+  void refusePolls(int logId, ErrorCode code, String message) {
+    for (Watcher watcher : watchers.values()) {
+      Poll poll = watcher.pollsByLogId.remove(logId);
+      if (poll != null) {
+        watcher.device.sendResponse(
+            new Response.Refused(poll.correlationId(), code, message, null));
+      }
+    }
+  }
+
+  void handleClientClose(ClientConnection device) {
+    Watcher watcher = watchers.remove(device);
+    if (watcher != null) {
+      watcher.pollsByLogId.clear();
+    }
+  }
+
+  /** Proposes the next assignment, or null to keep {@code current}. */
+  private interface Rule {
+    @Nullable GatewayAssignment planMove(GatewayAssignment current);
+  }
+
+  private void answerPolls(Watcher watcher, Rule rule) {
+    watcher
+        .pollsByLogId
+        .entrySet()
+        .removeIf(poll -> answerPoll(watcher, poll.getKey(), poll.getValue(), rule));
+  }
+
+  private boolean answerPoll(Watcher watcher, int logId, Poll poll, Rule rule) {
+    GatewayAssignment current = GatewayAssignment.decodeEpoch(poll.epoch());
+    GatewayAssignment next =
+        current.moveCount() == GatewayAssignment.MAX_MOVE_COUNT ? null : rule.planMove(current);
+    if (next == null) {
+      return false;
+    }
+    if (next.primary() != current.primary() && current.moveCount() > watcher.takeoverMoveCount) {
+      long nowNanos = context.getNowNanos();
+      if (watcher.takeoverMoveCount >= 0
+          && nowNanos - watcher.takeoverNanos < MIN_TAKEOVER_INTERVAL_NANOS) {
+        return false;
+      }
+      watcher.takeoverMoveCount = current.moveCount();
+      watcher.takeoverNanos = nowNanos;
+      context.takeoverCount++;
+    }
+    sendRoute(watcher, logId, poll, next);
+    return true;
+  }
+
+  private void sendRoute(Watcher watcher, int logId, Poll poll, GatewayAssignment assignment) {
+    recordEpoch(watcher, assignment.encodeEpoch());
+    watcher.device.sendResponse(
+        new Response.Route(
+            poll.correlationId(),
+            new LogRoute(logId, assignment.encodeEpoch(), planner.listAddresses(assignment))));
+  }
+
+  private void recordEpoch(Watcher watcher, long epoch) {
+    if (epoch > watcher.epoch) {
+      watcher.epoch = epoch;
+      watcher.epochNanos = context.getNowNanos();
+    }
+  }
+
+  private Watcher getOrCreateWatcher(ClientConnection device) {
+    return watchers.computeIfAbsent(device, Watcher::new);
+  }
+}

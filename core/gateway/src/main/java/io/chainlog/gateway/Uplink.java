@@ -1,0 +1,299 @@
+package io.chainlog.gateway;
+
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's successive connections to one address: reconnection, correlation of responses,
+ * probes, and the decision when to write.
+ *
+ * <p>Silence is counted in ticks, so a pause of this process is not attributed to the peer.
+ */
+final class Uplink {
+  private static final long RECONNECT_BASE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long RECONNECT_MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long IDLE_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** The longest time for which appends are coalesced behind unanswered ones. */
+  private static final long FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final int FLUSH_THRESHOLD_BYTES = 64 << 10;
+
+  /** The user of a link. */
+  interface Owner {
+    /** The link has become ready, or has closed and forgotten its handlers. */
+    void handleStateChange(Uplink link);
+
+    default Request createProbe(int correlationId) {
+      return new Request.Ping(correlationId);
+    }
+
+    default void handleProbeResponse(Response response) {}
+  }
+
+  private final GatewayContext context;
+  private final String address;
+  private final Owner owner;
+  private final Map<Integer, Consumer<Response>> handlers = new HashMap<>();
+
+  private @Nullable Connection connection;
+  private boolean isReady;
+  private long topicGeneration;
+  private long connectionCount;
+  private int lastCorrelationId;
+
+  /** The connections that have ended since the last answer to a probe. */
+  private int failureCount;
+
+  private long reconnectNanos;
+  private String lastFailure = "no response";
+  private boolean isStopping;
+
+  private boolean isProbePending;
+  private long probeNanos;
+  private long silenceNanos;
+  private long minRoundTripNanos;
+
+  private boolean isDirty;
+  private boolean isFlushDue;
+  private boolean isFlushScheduled;
+  private long flushNanos;
+  private int unansweredAppendCount;
+  private int bufferedAppendCount;
+  private long bufferedBytes;
+
+  Uplink(GatewayContext context, String address, Owner owner) {
+    this.context = context;
+    this.address = address;
+    this.owner = owner;
+    reconnectNanos = context.getNowNanos();
+  }
+
+  String getAddress() {
+    return address;
+  }
+
+  boolean isReady() {
+    return isReady;
+  }
+
+  /** Returns whether log ids mean the same here and at the other end (G5). */
+  boolean isUsable() {
+    return isReady && topicGeneration == context.table.getTopicGeneration();
+  }
+
+  /** Returns a number that differs for each connection, and is never 0 once one was ready. */
+  long getConnectionNumber() {
+    return connectionCount;
+  }
+
+  /** Returns whether the last connection has ended, or the server has announced its stop. */
+  boolean hasFailed() {
+    return isStopping || (!isReady && failureCount > 0);
+  }
+
+  /** Returns why the last connection has ended. */
+  String getLastFailure() {
+    return lastFailure;
+  }
+
+  /** Returns for how long a probe or handshake has been unanswered, beyond two round trips. */
+  long getSilenceNanos() {
+    return Math.max(0, silenceNanos - 2 * minRoundTripNanos);
+  }
+
+  /** Registers the handler of every response with the returned id, until it is removed. */
+  int addHandler(Consumer<Response> handler) {
+    do {
+      lastCorrelationId = lastCorrelationId == Integer.MAX_VALUE ? 1 : lastCorrelationId + 1;
+    } while (handlers.putIfAbsent(lastCorrelationId, handler) != null);
+    return lastCorrelationId;
+  }
+
+  void removeHandler(int correlationId) {
+    handlers.remove(correlationId);
+  }
+
+  /** Sends a request at the end of this iteration. */
+  void sendRequest(Request request) {
+    bufferRequest(request);
+    isFlushDue = true;
+  }
+
+  /** Sends a request that has one response. */
+  int sendQuery(IntFunction<Request> requestFactory, Consumer<Response> handler) {
+    int correlationId =
+        addHandler(
+            response -> {
+              removeHandler(response.correlationId());
+              handler.accept(response);
+            });
+    sendRequest(requestFactory.apply(correlationId));
+    return correlationId;
+  }
+
+  /** Sends a request together with the next append. */
+  void bufferRequest(Request request) {
+    Objects.requireNonNull(connection).link.sendRequest(request);
+    if (!isDirty) {
+      isDirty = true;
+      context.dirtyLinks.add(this);
+    }
+  }
+
+  void sendAppend(Request append, int byteCount) {
+    bufferRequest(append);
+    unansweredAppendCount++;
+    bufferedAppendCount++;
+    bufferedBytes += byteCount;
+  }
+
+  /** Ends the wait for the answer to an append of the present connection. */
+  void finishAppend(int correlationId) {
+    removeHandler(correlationId);
+    unansweredAppendCount--;
+  }
+
+  /** Writes unless more appends may be coalesced, and returns whether nothing is buffered. */
+  boolean flushIfDue(long nowNanos) {
+    long delayNanos = flushNanos + FLUSH_INTERVAL_NANOS - nowNanos;
+    if (isReady
+        && !isFlushDue
+        && unansweredAppendCount > bufferedAppendCount
+        && bufferedBytes < FLUSH_THRESHOLD_BYTES
+        && delayNanos > 0) {
+      if (!isFlushScheduled) {
+        isFlushScheduled = true;
+        // The driver flushes the core after each timer.
+        context.scheduler.schedule(delayNanos, () -> isFlushScheduled = false);
+      }
+      return false;
+    }
+    if (isReady) {
+      Objects.requireNonNull(connection).link.flush();
+      context.flushCount++;
+    }
+    flushNanos = nowNanos;
+    isDirty = false;
+    isFlushDue = false;
+    bufferedAppendCount = 0;
+    bufferedBytes = 0;
+    return true;
+  }
+
+  /** Starts to measure silence, unless a probe is pending or was sent within this tick. */
+  void sendProbe(long nowNanos) {
+    if (isReady && !isProbePending && nowNanos - probeNanos >= GatewayContext.TICK_NANOS) {
+      isProbePending = true;
+      probeNanos = nowNanos;
+      sendQuery(owner::createProbe, this::handleProbeResponse);
+    }
+  }
+
+  private void handleProbeResponse(Response response) {
+    isProbePending = false;
+    failureCount = 0;
+    minRoundTripNanos = Math.min(minRoundTripNanos, context.getNowNanos() - probeNanos);
+    owner.handleProbeResponse(response);
+  }
+
+  /** Connects now if there is no connection. */
+  void ensureConnecting() {
+    if (connection == null) {
+      probeNanos = context.getNowNanos();
+      connection = new Connection();
+    }
+  }
+
+  void handleTick(long nowNanos) {
+    if (connection == null) {
+      if (nowNanos - reconnectNanos >= 0) {
+        ensureConnecting();
+      }
+    } else if (!isReady || isProbePending) {
+      silenceNanos += GatewayContext.TICK_NANOS;
+      if (getSilenceNanos() > SILENCE_TIMEOUT_NANOS) {
+        lastFailure = "no response";
+        closeConnection();
+      }
+    } else if (nowNanos - probeNanos >= IDLE_PROBE_INTERVAL_NANOS) {
+      sendProbe(nowNanos);
+    }
+  }
+
+  /** A later tick connects again. */
+  void closeConnection() {
+    if (connection == null) {
+      return;
+    }
+    connection.link.close();
+    connection = null;
+    long maxDelayNanos =
+        Math.min(RECONNECT_MAX_NANOS, RECONNECT_BASE_NANOS << Math.min(failureCount++, 8));
+    reconnectNanos =
+        context.getNowNanos()
+            + context.environment.random().nextLong(maxDelayNanos / 2, maxDelayNanos);
+    handlers.clear();
+    isProbePending = false;
+    silenceNanos = 0;
+    if (isReady) {
+      isReady = false;
+      connectionCount++;
+      unansweredAppendCount = 0;
+      owner.handleStateChange(this);
+    }
+  }
+
+  private void handleWelcome(Response.Welcome welcome) {
+    long nowNanos = context.getNowNanos();
+    isReady = true;
+    isStopping = false;
+    connectionCount++;
+    topicGeneration = welcome.topicGeneration();
+    // A handshake takes at least two round trips.
+    minRoundTripNanos = (nowNanos - probeNanos) / 2;
+    probeNanos = nowNanos - GatewayContext.TICK_NANOS;
+    sendProbe(nowNanos);
+    owner.handleStateChange(this);
+  }
+
+  private final class Connection implements LinkListener {
+    final Link link = context.environment.connector().openLink(address, this);
+
+    @Override
+    public void handleResponse(Response response) {
+      if (connection != this) {
+        return;
+      }
+      silenceNanos = 0;
+      if (response.correlationId() != 0) {
+        Consumer<Response> handler = handlers.get(response.correlationId());
+        if (handler != null) {
+          handler.accept(response);
+        }
+      } else if (response instanceof Response.Welcome welcome) {
+        handleWelcome(welcome);
+      } else if (response instanceof Response.Stopping) {
+        isStopping = true;
+      } else if (response instanceof Response.Refused refusal) {
+        handleClose(refusal.code() + ": " + refusal.message());
+      }
+    }
+
+    @Override
+    public void handleClose(String reason) {
+      if (connection == this) {
+        lastFailure = reason;
+        closeConnection();
+      }
+    }
+  }
+}
