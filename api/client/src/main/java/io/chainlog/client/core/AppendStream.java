@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class AppendStream extends PendingOperation {
   private static final long RETRY_BASE_NANOS = 4_000_000;
   private static final long RETRY_MAX_NANOS = 250_000_000;
-  private static final long MIN_REPORT_DELAY_NANOS = 15_000_000;
-  private static final long MAX_REPORT_INTERVAL_NANOS = 500_000_000;
 
   /** Builds a request about this stream's client id and log. */
   interface QueryFactory {
@@ -40,6 +38,7 @@ final class AppendStream extends PendingOperation {
   private final CachedRoute log;
   private final RequestIdTracker requestIds;
   private final RouteWatch routeWatch;
+  private final LatenessReporter reporter;
   private final CongestionWindow window;
 
   private @Nullable PendingAppend oldest;
@@ -57,6 +56,9 @@ final class AppendStream extends PendingOperation {
   /** The last retryable failure since an acknowledgement. */
   private @Nullable ChainlogException lastFailure;
 
+  /** Whether {@code lastFailure} is a response of the head, and not backpressure. */
+  private boolean isRefused;
+
   private boolean isDraining;
   private boolean hasFinalRefusal;
   private int retryCount;
@@ -66,15 +68,13 @@ final class AppendStream extends PendingOperation {
   /** The time of the last acknowledgement, or of a later append that found the stream empty. */
   private long progressNanos;
 
-  /** The wait at the last report of lateness since {@code progressNanos}, or 0. */
-  private long reportedNanos;
-
   AppendStream(Producer producer, CachedRoute log) {
     this.context = producer.getPool().getContext();
     this.producer = producer;
     this.log = log;
     this.requestIds = new RequestIdTracker(context, this);
     this.routeWatch = producer.getPool().getAppendWatch(log);
+    this.reporter = new LatenessReporter(context, routeWatch);
     this.window = new CongestionWindow(context.roundTrips);
   }
 
@@ -124,16 +124,13 @@ final class AppendStream extends PendingOperation {
       // A head that acknowledges other clients is only slow.
       waitedNanos = Math.min(waitedNanos, log.getHeadSilenceNanos(nowNanos));
     }
-    // A closed connection alone says little, because the next one usually succeeds.
-    boolean isRouteSuspect =
-        failure != null && !isBackpressure(failure) && (session == null || !session.isConnecting());
     long delayNanos =
         Math.min(
-            routeWatch.checkProgress(waitedNanos, isRouteSuspect, nowNanos),
+            routeWatch.checkProgress(waitedNanos, isRouteSuspect(), nowNanos),
             timeoutNanos - (nowNanos - oldest.submitNanos));
     if (session != null) {
       delayNanos = Math.min(delayNanos, session.getBackoffNanos(nowNanos));
-      delayNanos = Math.min(delayNanos, reportIfLate(session, waitedNanos));
+      delayNanos = Math.min(delayNanos, reporter.reportIfLate(session, waitedNanos, nowNanos));
     }
     return retryNanos - nowNanos > 0 ? Math.min(delayNanos, retryNanos - nowNanos) : delayNanos;
   }
@@ -151,8 +148,9 @@ final class AppendStream extends PendingOperation {
       routeWatch.recordProgress();
       retryCount = 0;
       lastFailure = null;
+      isRefused = false;
       long delayNanos = nowNanos - append.sendNanos;
-      source.recordRoundTrip(delayNanos, nowNanos);
+      source.recordAcknowledgement(delayNanos, nowNanos);
       window.recordAcknowledgement(
           append.entry.length, delayNanos, source.getRoundTrips().getMinNanos());
       append.offset = acknowledged.offset();
@@ -203,8 +201,10 @@ final class AppendStream extends PendingOperation {
     append.hasUnresolvedAttempt = true;
     isDraining = true;
     lastFailure = cause;
+    isRefused = false;
     window.removeAttempt(append.entry.length);
     if (window.isEmpty()) {
+      window.recordLoss();
       window.restartWindow();
       runLater();
     }
@@ -238,12 +238,21 @@ final class AppendStream extends PendingOperation {
         : lastFailure;
   }
 
+  /** A closed connection alone says little, because the next one usually succeeds. */
+  private boolean isRouteSuspect() {
+    if (session == null || session.isReady()) {
+      return isRefused;
+    }
+    return !session.isConnecting() && session.getHistory().hasHandshakeFailed();
+  }
+
   private void startRetry(ChainlogException failure, long nowNanos) {
     if (isDraining) {
       return;
     }
     isDraining = true;
     lastFailure = failure;
+    isRefused = !isBackpressure(failure);
     // A probe takes at most about a quarter of a link of 32 Mbit/s.
     long maxNanos = RETRY_MAX_NANOS + 1000L * Objects.requireNonNull(oldest).entry.length;
     retryNanos = nowNanos + context.computeBackoffNanos(RETRY_BASE_NANOS, retryCount++, maxNanos);
@@ -261,40 +270,7 @@ final class AppendStream extends PendingOperation {
 
   private void recordProgress(long timeNanos) {
     progressNanos = timeNanos;
-    reportedNanos = 0;
-  }
-
-  /**
-   * Tells a follower that {@code head} is late, and again at each doubling of the wait. The
-   * follower announces a new head to such clients first, and learns of a head that only its clients
-   * cannot reach.
-   *
-   * @return the nanoseconds until the next report
-   */
-  private long reportIfLate(EndpointSession head, long waitedNanos) {
-    long lateNanos = RouteWatch.computeLateNanos(head.getRoundTrips());
-    long propagationNanos = head.isReady() ? head.getRoundTrips().getMinNanos() : 0;
-    long dueNanos =
-        reportedNanos + Math.max(lateNanos, Math.min(reportedNanos, MAX_REPORT_INTERVAL_NANOS));
-    if (reportedNanos == 0) {
-      // A multiple of the mean queueing, or a slow head would cause a report for every append.
-      long meanNanos =
-          Math.max(head.getRoundTrips().getSmoothedNanos(), context.roundTrips.getSmoothedNanos());
-      long queueingNanos = head.isReady() ? meanNanos - propagationNanos : 0;
-      long expectedNanos = 2 * queueingNanos + Math.max(queueingNanos, propagationNanos);
-      dueNanos =
-          Math.min(
-              MAX_REPORT_INTERVAL_NANOS + lateNanos,
-              Math.max(propagationNanos + MIN_REPORT_DELAY_NANOS, expectedNanos));
-    }
-    if (waitedNanos < dueNanos) {
-      return dueNanos - waitedNanos;
-    }
-    if (!routeWatch.reportHead(head, waitedNanos - propagationNanos)) {
-      return lateNanos / 2;
-    }
-    reportedNanos = waitedNanos;
-    return lateNanos;
+    reporter.recordProgress();
   }
 
   private void followRoute(long nowNanos) {
@@ -305,6 +281,9 @@ final class AppendStream extends PendingOperation {
     }
     String headAddress = log.getHeadAddress();
     if (headAddress != null && (session == null || !session.getAddress().equals(headAddress))) {
+      if (!window.isEmpty()) {
+        window.recordLoss();
+      }
       for (PendingAppend append = oldest; append != null; append = append.next) {
         cancelAttempt(append);
       }
@@ -313,6 +292,7 @@ final class AppendStream extends PendingOperation {
       recordProgress(nowNanos);
       isDraining = true;
       lastFailure = null;
+      isRefused = false;
     }
     if (isDraining && window.isEmpty()) {
       if (hasFinalRefusal) {
@@ -348,6 +328,9 @@ final class AppendStream extends PendingOperation {
       }
       return;
     }
+    if (hasLateAttempt(head, nowNanos)) {
+      return;
+    }
     while (sendCursor != null && window.hasSpace(sendCursor.entry.length)) {
       PendingAppend append = sendCursor;
       if (!requestIds.ensureRequestId(append)) {
@@ -355,6 +338,16 @@ final class AppendStream extends PendingOperation {
       }
       sendAppend(head, append, nowNanos);
     }
+  }
+
+  /**
+   * A late attempt shows a queue at the head. Later appends would only wait in it, so they wait
+   * here, and then share one packet, one read and one write of acknowledgements.
+   */
+  private boolean hasLateAttempt(EndpointSession head, long nowNanos) {
+    return oldest != null
+        && oldest.correlationId != 0
+        && nowNanos - oldest.sendNanos > RouteWatch.computeLateNanos(head.getRoundTrips());
   }
 
   private void sendAppend(EndpointSession head, PendingAppend append, long nowNanos) {

@@ -6,6 +6,12 @@ package io.chainlog.client.core;
  * <p>The window doubles in each round trip without queueing delay, and halves in each one with too
  * much. The backlog of a heavy sender therefore waits at that sender, where it delays nobody else
  * and is never resent. After a refusal the stream probes with one append, and doubles from there.
+ *
+ * <p>The initial windows of many streams can fill a head's queue for seconds. Such a delay also
+ * halves the number of appends in flight, down to one efficient write.
+ *
+ * <p>A window that is lost is resent at once. If that is lost too, one append goes ahead, so
+ * failovers and reconnections that make no progress cost one resend of the window in all.
  */
 final class CongestionWindow {
   /** Holds what a busy device submits during a failover, so that it needs no second round trip. */
@@ -18,6 +24,16 @@ final class CongestionWindow {
 
   private static final int MAX_BYTES = 16 << 20;
   private static final int MAX_APPEND_COUNT = 16_384;
+
+  /** Fewer appends in one write would raise the cost of each at the head. */
+  private static final int MIN_APPEND_COUNT = 16;
+
+  /** The limit falls at once only to this count, so that a single stall costs no round trip. */
+  private static final int STALL_APPEND_COUNT = 128;
+
+  /** Above a failover's delay, and far below the silence timeout. */
+  private static final long OVERLOAD_DELAY_NANOS = 500_000_000;
+
   private static final long MIN_TARGET_DELAY_NANOS = 50_000_000;
 
   /**
@@ -32,12 +48,18 @@ final class CongestionWindow {
   private long baseDelayNanos = Long.MAX_VALUE;
   private long inFlightBytes;
   private int inFlightCount;
+  private double limitCount = MAX_APPEND_COUNT;
 
   /** The most bytes in flight since there were none. An unused window does not grow. */
   private long peakBytes;
 
+  private int peakCount;
+
   /** Whether the window has not yet regained its initial size after a refusal. */
   private boolean isProbing;
+
+  /** The times that the attempts in flight were lost since the last acknowledgement. */
+  private int lossCount;
 
   CongestionWindow(RoundTripEstimator link) {
     this.link = link;
@@ -49,12 +71,15 @@ final class CongestionWindow {
 
   boolean hasSpace(int byteCount) {
     return isEmpty()
-        || (inFlightBytes + byteCount <= getLimitBytes() && inFlightCount < MAX_APPEND_COUNT);
+        || (lossCount < 2
+            && inFlightBytes + byteCount <= getLimitBytes()
+            && inFlightCount < limitCount);
   }
 
   void addAttempt(int byteCount) {
     inFlightBytes += byteCount;
     peakBytes = Math.max(isEmpty() ? 0 : peakBytes, inFlightBytes);
+    peakCount = Math.max(isEmpty() ? 0 : peakCount, inFlightCount + 1);
     inFlightCount++;
   }
 
@@ -69,6 +94,8 @@ final class CongestionWindow {
    * @param minRoundTripNanos the least round trip to the head, with or without a commit
    */
   void recordAcknowledgement(int byteCount, long delayNanos, long minRoundTripNanos) {
+    lossCount = 0;
+    adjustLimitCount(delayNanos - minRoundTripNanos);
     long maxBaseNanos = link.isSlowLink() ? minRoundTripNanos + MAX_COMMIT_NANOS : delayNanos;
     baseDelayNanos =
         Math.max(minRoundTripNanos, Math.min(baseDelayNanos, Math.min(delayNanos, maxBaseNanos)));
@@ -103,12 +130,29 @@ final class CongestionWindow {
     isProbing = true;
   }
 
+  /** Records that the attempts in flight will get no response. */
+  void recordLoss() {
+    lossCount++;
+  }
+
   /** Starts again on a new connection, whose capacity is unknown. */
   void restartWindow() {
     windowBytes = 0;
     slowStartThresholdBytes = MAX_BYTES;
     baseDelayNanos = Long.MAX_VALUE;
     isProbing = false;
+  }
+
+  private void adjustLimitCount(long queueingNanos) {
+    if (queueingNanos > OVERLOAD_DELAY_NANOS) {
+      double usedCount = Math.min(limitCount, Math.max(peakCount, STALL_APPEND_COUNT));
+      limitCount = Math.max(MIN_APPEND_COUNT, usedCount - 0.5);
+    } else {
+      limitCount =
+          Math.min(
+              MAX_APPEND_COUNT,
+              limitCount + (queueingNanos < OVERLOAD_DELAY_NANOS / 2 ? 1 : 0.125));
+    }
   }
 
   private long getLimitBytes() {

@@ -42,6 +42,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   private final SessionPool pool;
   private final String address;
   private final RoundTripEstimator roundTrips = new RoundTripEstimator();
+  private final QueueingEstimator queueing = new QueueingEstimator();
   private final PendingRequests requests = new PendingRequests();
   private final Set<PendingOperation> waiters = new LinkedHashSet<>(2);
   private final StreamDeclarations declarations = new StreamDeclarations(this);
@@ -63,7 +64,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     this.address = address;
     identity = new EndpointIdentity(context, address);
     history = new ConnectionHistory(context);
-    silence = new SilenceDetector(pool, roundTrips);
+    silence = new SilenceDetector(pool, roundTrips, queueing);
   }
 
   String getAddress() {
@@ -94,6 +95,11 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   boolean isConnecting() {
     return connection == null && handshake != null;
+  }
+
+  /** Returns whether the node's kernel has accepted the socket of an unfinished handshake. */
+  boolean isAwaitingWelcome() {
+    return connection == null && handshake != null && handshake.isConnected();
   }
 
   boolean isProbed() {
@@ -166,7 +172,17 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     return roundTrips.getMinNanos() == 0 ? context.roundTrips : roundTrips;
   }
 
-  void recordRoundTrip(long sampleNanos, long nowNanos) {
+  /** Returns the wait for an acknowledgement that a queue at the node explains, or 0. */
+  long getExpectedWaitNanos(long nowNanos) {
+    return queueing.getExpectedWaitNanos(nowNanos);
+  }
+
+  void recordAcknowledgement(long delayNanos, long nowNanos) {
+    recordRoundTrip(delayNanos, nowNanos);
+    queueing.recordResponse(delayNanos, roundTrips.getMinNanos(), nowNanos);
+  }
+
+  private void recordRoundTrip(long sampleNanos, long nowNanos) {
     roundTrips.recordSample(sampleNanos, nowNanos);
     context.roundTrips.recordSample(sampleNanos, nowNanos);
   }
@@ -272,7 +288,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   @Override
   long advanceState(long nowNanos) {
     if (handshake != null) {
-      return handshake.advanceState(silence.getTimeoutNanos(), nowNanos);
+      return handshake.advanceState(silence.getTimeoutNanos(nowNanos), nowNanos);
     }
     if (connection == null || !requests.isResponseOwed()) {
       return IDLE;
@@ -299,6 +315,11 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   }
 
   @Override
+  public void handleWelcomeTimeout() {
+    silence.recordTimeout();
+  }
+
+  @Override
   public void handleFirstResponse(Connection opened, Response response) {
     if (!(response instanceof Response.Welcome welcome)) {
       closeConnection(createFailure(response));
@@ -312,7 +333,10 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     handshake = null;
     long nowNanos = context.getNowNanos();
     if (history.hasBeenReady()) {
-      pool.handleReconnection(address, nowNanos - history.getHandshakeStartNanos(), nowNanos);
+      long durationNanos = nowNanos - history.getHandshakeStartNanos();
+      queueing.recordResponse(
+          durationNanos, Handshake.ROUND_TRIP_COUNT * getRoundTrips().getMinNanos(), nowNanos);
+      pool.handleReconnection(address, durationNanos, nowNanos);
     }
     if (connection != null) {
       long silenceMs = silence.getSilenceNanos(nowNanos) / 1_000_000;

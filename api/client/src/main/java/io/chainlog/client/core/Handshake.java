@@ -20,8 +20,14 @@ final class Handshake {
   interface Listener extends ConnectionListener {
     void handleConnectTime(long durationNanos);
 
+    /** The node has accepted the socket, and not responded in time. The close follows. */
+    default void handleWelcomeTimeout() {}
+
     void handleFirstResponse(Connection connection, Response response);
   }
+
+  /** TCP, TLS and Hello take one round trip each. */
+  static final int ROUND_TRIP_COUNT = 3;
 
   private static final long SECOND_ATTEMPT_DELAY_NANOS = 100_000_000;
   private static final long LATER_ATTEMPT_DELAY_NANOS = 700_000_000;
@@ -60,6 +66,9 @@ final class Handshake {
     long remainingNanos =
         timeoutNanos * (first.isConnected ? CONNECTED_TIMEOUT_FACTOR : 1) - waitedNanos;
     if (remainingNanos <= 0) {
+      if (first.isConnected) {
+        listener.handleWelcomeTimeout();
+      }
       listener.handleClose(
           new ChainlogException(
               ErrorCode.UNAVAILABLE, "no response for " + waitedNanos / 1_000_000 + " ms"));
@@ -78,6 +87,10 @@ final class Handshake {
       }
     }
     return Math.min(remainingNanos, nextAttemptNanos - nowNanos);
+  }
+
+  boolean isConnected() {
+    return first.isConnected;
   }
 
   void cancelHandshake() {

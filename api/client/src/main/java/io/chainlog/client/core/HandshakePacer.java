@@ -7,9 +7,6 @@ import java.util.concurrent.TimeUnit;
  * many clients reconnect at once, and each optional handshake would delay one that an append needs.
  */
 final class HandshakePacer {
-  /** TCP, TLS and Hello take one round trip each. */
-  private static final int ROUND_TRIP_COUNT = 3;
-
   private static final long MIN_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /**
@@ -19,11 +16,11 @@ final class HandshakePacer {
   private static final int STANDBY_DELAY_FACTOR = 40;
 
   private static final long MAX_STANDBY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(40);
-  private static final long MAX_SEARCH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MAX_WINDOW_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final CoreContext context;
   private boolean hasQueued;
-  private long searchStartNanos;
+  private long windowStartNanos;
   private long lastQueuedNanos;
   private long standbyWindowNanos;
 
@@ -32,20 +29,16 @@ final class HandshakePacer {
   }
 
   void recordReconnection(long durationNanos, long nowNanos) {
-    long queueingNanos = durationNanos - ROUND_TRIP_COUNT * context.roundTrips.getMinNanos();
+    long queueingNanos =
+        durationNanos - Handshake.ROUND_TRIP_COUNT * context.roundTrips.getMinNanos();
     if (queueingNanos >= MIN_QUEUEING_NANOS) {
       long windowNanos = Math.min(STANDBY_DELAY_FACTOR * queueingNanos, MAX_STANDBY_DELAY_NANOS);
       standbyWindowNanos =
           Math.max(windowNanos, hasQueued ? lastQueuedNanos + standbyWindowNanos - nowNanos : 0);
       lastQueuedNanos = nowNanos;
-      searchStartNanos = nowNanos + Math.min(2 * queueingNanos, MAX_SEARCH_DELAY_NANOS);
+      windowStartNanos = nowNanos + Math.min(2 * queueingNanos, MAX_WINDOW_DELAY_NANOS);
       hasQueued = true;
     }
-  }
-
-  /** Returns the part of {@code waitedNanos} that a queue at the nodes does not explain. */
-  long discountWait(long waitedNanos, long nowNanos) {
-    return hasQueued ? Math.min(waitedNanos, nowNanos - searchStartNanos) : waitedNanos;
   }
 
   /**
@@ -55,7 +48,7 @@ final class HandshakePacer {
    */
   long getStandbyDelayNanos(double windowFraction, long nowNanos) {
     return hasQueued
-        ? searchStartNanos + (long) (standbyWindowNanos * windowFraction) - nowNanos
+        ? windowStartNanos + (long) (standbyWindowNanos * windowFraction) - nowNanos
         : 0;
   }
 }

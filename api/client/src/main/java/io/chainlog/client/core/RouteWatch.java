@@ -35,6 +35,7 @@ final class RouteWatch {
   private static final int ALL_MEMBERS_FACTOR = 8;
 
   private static final int OUTSIDE_FACTOR = 20;
+  private static final int OUTSIDE_HANDSHAKE_FACTOR = 80;
 
   private final CoreContext context;
   private final SessionPool pool;
@@ -53,6 +54,11 @@ final class RouteWatch {
   private boolean isHeadStopping;
   private boolean hasHeadChanged;
   private long headChangeNanos;
+
+  /** Whether the head's connection has ended since the last progress, and when it first did. */
+  private boolean hasLostHead;
+
+  private long headLossNanos;
   private boolean isWidened;
   private long lastWideningNanos;
   private @Nullable RoutePoll outsidePoll;
@@ -105,7 +111,9 @@ final class RouteWatch {
     if (waitedNanos >= lateNanos) {
       sendStandbyPolls(false, nowNanos);
     }
-    long overdueNanos = pool.getHandshakePacer().discountWait(waitedNanos, nowNanos);
+    // The wait before a lost connection belongs to an outage, which its replacement may end.
+    long overdueNanos = hasLostHead ? Math.min(waitedNanos, nowNanos - headLossNanos) : waitedNanos;
+    overdueNanos -= (long) (getExpectedWaitNanos(nowNanos) * jitterFactor);
     if (hasHeadChanged) {
       // A new head is late because of its backlog, and handshakes with its chain would add to that.
       overdueNanos =
@@ -113,11 +121,7 @@ final class RouteWatch {
               overdueNanos, nowNanos - headChangeNanos - (long) (BACKLOG_NANOS * jitterFactor));
     }
     if (overdueNanos >= lateNanos) {
-      // Several slow handshakes indicate a reconnection storm, which further ones would prolong.
-      long handshakeCount = pool.countHandshakes();
-      overdueNanos -=
-          (long)
-              ((handshakeCount > 1 ? STORM_NANOS : handshakeCount * MIN_LATE_NANOS) * jitterFactor);
+      overdueNanos -= (long) (computeHandshakeWaitNanos() * jitterFactor);
     }
     if (!log.isResolved()) {
       log.requestResolution(nowNanos);
@@ -131,6 +135,7 @@ final class RouteWatch {
 
   /** Ends the search for a route, whose handshakes would compete with the backlog. */
   void recordProgress() {
+    hasLostHead = false;
     if (isWidened) {
       isWidened = false;
       cancelPollsExcept(listStandbyAddresses());
@@ -238,8 +243,14 @@ final class RouteWatch {
   }
 
   void handleConnectionLoss(EndpointSession session) {
-    if (!isForReads && session.getAddress().equals(headAddress) && findWatchingFollower() != null) {
-      session.getHistory().deferReconnection();
+    if (!isForReads && session.getAddress().equals(headAddress)) {
+      if (!hasLostHead) {
+        hasLostHead = true;
+        headLossNanos = context.getNowNanos();
+      }
+      if (findWatchingFollower() != null) {
+        session.getHistory().deferReconnection();
+      }
     }
     scheduleRenewal();
   }
@@ -254,6 +265,33 @@ final class RouteWatch {
       context.scheduler.schedule(
           context.random.nextLong(maxNanos / 10, maxNanos), this::renewPolls);
     }
+  }
+
+  /** Returns the wait that a queue explains: at the tail for reads, else at the head. */
+  private long getExpectedWaitNanos(long nowNanos) {
+    List<String> members = log.getAddresses();
+    return members.isEmpty()
+        ? 0
+        : pool.getSession(members.get(isForReads ? members.size() - 1 : 0))
+            .getExpectedWaitNanos(nowNanos);
+  }
+
+  /** Returns the wait that unfinished handshakes explain. Further ones would prolong a storm. */
+  private long computeHandshakeWaitNanos() {
+    if (isReconnectingAfterOutage()) {
+      return context.options.getSilenceTimeoutNanos();
+    }
+    long handshakeCount = pool.countHandshakes();
+    return handshakeCount > 1 ? STORM_NANOS : handshakeCount * MIN_LATE_NANOS;
+  }
+
+  /** Returns whether the head has accepted a socket after every member's connection had failed. */
+  private boolean isReconnectingAfterOutage() {
+    return !isForReads
+        && headAddress != null
+        && pool.getSession(headAddress).isAwaitingWelcome()
+        && polls.size() > 1
+        && polls.stream().allMatch(poll -> poll.getSession().getLastFailure() != null);
   }
 
   private void followHead(long nowNanos) {
@@ -291,7 +329,8 @@ final class RouteWatch {
   /** While a required handshake is unfinished, its queueing time is unknown. */
   private boolean mayOpenStandby(long nowNanos) {
     return pool.getHandshakePacer().getStandbyDelayNanos(jitterFactor - 1, nowNanos) <= 0
-        && !pool.isConnectingToHead();
+        && !pool.isConnectingToHead()
+        && getExpectedWaitNanos(nowNanos) < BACKLOG_NANOS;
   }
 
   /** Returns whether all standby polls are held. */
@@ -325,7 +364,6 @@ final class RouteWatch {
     List<String> members = log.getLastMembers();
     boolean includesAll = overdueNanos >= ALL_MEMBERS_FACTOR * lateNanos;
     boolean hasUsableMember = false;
-    boolean isConnecting = false;
     // Appends start at the successor, and reads at the tail. The head is last for both.
     for (int step = 1;
         step <= members.size() && (includesAll || !hasUsableMember || (isForReads && step == 2));
@@ -335,21 +373,23 @@ final class RouteWatch {
       poll.limitBackoff(Math.max(lateNanos, overdueNanos / 2), nowNanos);
       poll.ensureSent(nowNanos);
       if (includesAll && poll.isHeld()) {
-        poll.getSession().ensureResponsive(Math.max(PROBE_INTERVAL_NANOS, lateNanos), nowNanos);
+        // The pings follow at each doubling of the wait.
+        long maxAgeNanos = Math.max(Math.max(PROBE_INTERVAL_NANOS, lateNanos), overdueNanos / 2);
+        poll.getSession().ensureResponsive(maxAgeNanos, nowNanos);
       }
       hasUsableMember |= !poll.hasFailed();
-      isConnecting |= poll.getSession().isConnecting();
     }
-    // If a further member does not answer either, the client's own link is the likelier cause.
-    long outsideNanos = OUTSIDE_FACTOR * lateNanos * (isConnecting ? 3 : 1);
+    // A backlog and an outage of the client's own link are likelier than an outdated route.
+    boolean mayConnect = !hasUsableMember || overdueNanos >= OUTSIDE_HANDSHAKE_FACTOR * lateNanos;
     if ((!hasUsableMember && (overdueNanos >= lateNanos || members.isEmpty()))
-        || overdueNanos >= outsideNanos) {
-      pollOutsideNode(overdueNanos, lateNanos, nowNanos);
+        || overdueNanos >= OUTSIDE_FACTOR * lateNanos) {
+      pollOutsideNode(overdueNanos, lateNanos, mayConnect, nowNanos);
     }
   }
 
   /** Moves to the next node at intervals that grow with the wait, and sooner if one has failed. */
-  private void pollOutsideNode(long overdueNanos, long lateNanos, long nowNanos) {
+  private void pollOutsideNode(
+      long overdueNanos, long lateNanos, boolean mayConnect, long nowNanos) {
     if (outsidePoll != null) {
       long intervalNanos =
           Math.min(
@@ -364,7 +404,9 @@ final class RouteWatch {
     List<String> addresses = log.listOutsideAddresses();
     // In an outage of the network, every client would otherwise start a handshake for each log.
     List<String> readyAddresses = addresses.stream().filter(pool::isReady).toList();
-    if (!readyAddresses.isEmpty() && overdueNanos < 2 * context.options.getSilenceTimeoutNanos()) {
+    if (!mayConnect
+        || (!readyAddresses.isEmpty()
+            && overdueNanos < 2 * context.options.getSilenceTimeoutNanos())) {
       addresses = readyAddresses;
     }
     if (!addresses.isEmpty()) {

@@ -3,10 +3,12 @@ package io.chainlog.client.core;
 /**
  * Decides when a connection that owes a response is silent. After a third of the timeout without a
  * byte the session pings the node. The rest counts from that ping, so a pause of this process
- * closes nothing.
+ * closes nothing. While the node answers only pings, their interval doubles.
  */
 final class SilenceDetector {
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+
+  private static final int MAX_PROBE_DELAY_DOUBLINGS = 3;
 
   /** The upload time of a byte at 16 kbit/s. */
   private static final long SLOWEST_NANOS_PER_BYTE = 500_000;
@@ -14,12 +16,16 @@ final class SilenceDetector {
   private final CoreContext context;
   private final SessionPool pool;
   private final RoundTripEstimator roundTrips;
+  private final QueueingEstimator queueing;
 
   /** Up to an eighth of the timeout, so that clients do not all reconnect at once. */
   private final long jitterNanos;
 
   /** Silences since the last response to a request; a slow link needs a longer timeout. */
   private int silenceCount;
+
+  /** Probes since the last response to a request. */
+  private int probeCount;
 
   private long lastReceiveNanos;
 
@@ -33,10 +39,11 @@ final class SilenceDetector {
   private boolean isProbeExtended;
   private long probeDeadlineNanos;
 
-  SilenceDetector(SessionPool pool, RoundTripEstimator roundTrips) {
+  SilenceDetector(SessionPool pool, RoundTripEstimator roundTrips, QueueingEstimator queueing) {
     this.context = pool.getContext();
     this.pool = pool;
     this.roundTrips = roundTrips;
+    this.queueing = queueing;
     jitterNanos = context.random.nextLong(context.options.getSilenceTimeoutNanos() / 8);
   }
 
@@ -52,17 +59,20 @@ final class SilenceDetector {
     return nowNanos - lastReceiveNanos < maxAgeNanos;
   }
 
-  long getTimeoutNanos() {
+  long getTimeoutNanos(long nowNanos) {
     long roundTripNanos =
         Math.max(roundTrips.getTimeoutNanos(), context.roundTrips.getTimeoutNanos());
     long timeoutNanos = context.options.getSilenceTimeoutNanos() + 3 * roundTripNanos;
-    return (timeoutNanos << Math.min(silenceCount, MAX_TIMEOUT_DOUBLINGS)) + jitterNanos;
+    return (timeoutNanos << Math.min(silenceCount, MAX_TIMEOUT_DOUBLINGS))
+        + jitterNanos
+        + queueing.getExpectedWaitNanos(nowNanos);
   }
 
   /** Records a request that found no response outstanding. */
   void startWait(long nowNanos) {
     silenceStartNanos = nowNanos;
     largestAppendBytes = 0;
+    probeCount = 0;
     isProbed = false;
   }
 
@@ -79,15 +89,26 @@ final class SilenceDetector {
   /** Records a response that had a handler. */
   void recordResponse() {
     silenceCount = 0;
+    probeCount = 0;
+  }
+
+  /** Records a connection or an accepted socket that stayed silent. */
+  void recordTimeout() {
+    silenceCount++;
+    probeCount = 0;
   }
 
   /** Returns the time until {@link #startProbe} is due, which is 0 or less if it is now. */
   long getProbeDelayNanos(long nowNanos) {
-    return getTimeoutNanos() / 3 - getSilenceNanos(nowNanos);
+    long delayNanos =
+        (getTimeoutNanos(nowNanos) / 3) << Math.min(probeCount, MAX_PROBE_DELAY_DOUBLINGS);
+    return Math.max(delayNanos, queueing.getExpectedWaitNanos(nowNanos))
+        - getSilenceNanos(nowNanos);
   }
 
   void startProbe(boolean isSlowLink, long nowNanos) {
-    long timeoutNanos = getTimeoutNanos();
+    long timeoutNanos = getTimeoutNanos(nowNanos);
+    probeCount++;
     isProbed = true;
     isProbeExtended = false;
     probeDeadlineNanos = nowNanos + timeoutNanos - timeoutNanos / 3;
@@ -101,10 +122,10 @@ final class SilenceDetector {
     if (probeDeadlineNanos - nowNanos <= 0 && !isProbeExtended && pool.countProbedSessions() > 1) {
       // Several silent nodes indicate an outage of this client's network, which TCP survives.
       isProbeExtended = true;
-      probeDeadlineNanos += getTimeoutNanos();
+      probeDeadlineNanos += getTimeoutNanos(nowNanos);
     }
     if (probeDeadlineNanos - nowNanos <= 0) {
-      silenceCount++;
+      recordTimeout();
     }
     return probeDeadlineNanos - nowNanos;
   }

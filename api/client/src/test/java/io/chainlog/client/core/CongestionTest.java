@@ -105,6 +105,59 @@ class CongestionTest {
   }
 
   @Test
+  void resendsItsWindowOnceThroughSeveralLostConnections() {
+    cluster.stallChain();
+    var results = appendEvents(100);
+    for (int lossCount = 0; lossCount < 5; lossCount++) {
+      network.scheduler.advanceMillis(1100);
+      network.resetConnections(HEAD);
+    }
+    network.scheduler.advanceMillis(1100);
+    cluster.startEpoch(cluster.getMembers(), true);
+
+    assertThat(network.awaitAll(results)).as("one more round trip").isLessThan(3);
+    assertThat(group.getResendCount())
+        .as("the window, four probes, and the rest behind the last probe")
+        .isEqualTo(100 + 4 + 99);
+    assertThat(network.getLog().getRequestIds()).hasSize(100).isSorted();
+  }
+
+  @Test
+  void holdsAppendsBehindALateOneAndSendsThemTogether() {
+    network.awaitAll(appendEvents(1));
+    cluster.stallChain();
+    var results = new ArrayList<>(List.of(appendText(client, 1, PAYLOAD)));
+    for (int requestId = 2; requestId < 10; requestId++) {
+      network.scheduler.advanceMillis(120);
+      results.add(appendText(client, requestId, PAYLOAD));
+    }
+    assertThat(cluster.countRequests(Request.Append.class)).isEqualTo(2);
+
+    cluster.startEpoch(cluster.getMembers(), true);
+
+    assertThat(network.awaitAll(results)).as("one more round trip").isLessThan(3);
+  }
+
+  @Test
+  void shrinksToOneEfficientWriteUnderOverloadAndRecovers() {
+    network.awaitAll(appendEvents(1));
+    cluster.stallChain();
+    var results = appendEvents(5000);
+    for (int commitCount = 0; commitCount < 6; commitCount++) {
+      network.scheduler.advanceMillis(1000);
+      cluster.received.clear();
+      cluster.startEpoch(cluster.getMembers(), true);
+      cluster.stallChain();
+    }
+    network.scheduler.advanceMillis(1000);
+    assertThat(cluster.countRequests(Request.Append.class)).isEqualTo(16);
+
+    cluster.startEpoch(cluster.getMembers(), true);
+
+    assertThat(network.awaitAll(results)).isLessThan(15);
+  }
+
+  @Test
   void opensTheWindowForAChainWhoseCommitsAreSlow() {
     cluster.stallChain();
     var results = appendEvents(5000);

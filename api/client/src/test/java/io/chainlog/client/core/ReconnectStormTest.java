@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.Request;
-import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -46,7 +45,6 @@ class ReconnectStormTest {
 
   /** Requests beside the appends take capacity from nodes that are already behind. */
   @Test
-  @ExpectedFailure(bug = "K22", message = "reports and pings after a wait of 30 s")
   void backsOffItsOtherRequestsWhileABacklogLasts() {
     network.cluster.stallChain();
     var results = devices.stream().map(device -> appendText(device, 1, "p")).toList();
@@ -73,12 +71,85 @@ class ReconnectStormTest {
     appendOnAllDevices(1);
     network.handshakeQueueNanos = 0;
 
-    // Each device has tried the successor, in case the head was frozen.
-    assertThat(countNewConnections()).isEqualTo(2 * DEVICE_COUNT);
+    assertThat(countNewConnections()).isEqualTo(DEVICE_COUNT);
     network.scheduler.advanceMillis(6000);
-    assertThat(countNewConnections()).isLessThan(2 * DEVICE_COUNT + DEVICE_COUNT / 5);
+    assertThat(countNewConnections()).isLessThan(DEVICE_COUNT + DEVICE_COUNT / 5);
     network.scheduler.advanceMillis(45_000);
     assertThat(countNewConnections()).isEqualTo(3 * DEVICE_COUNT);
+  }
+
+  @Test
+  void connectsOnlyToTheHeadAfterAnOutageThatBrokeAllConnections() {
+    network.startOutage(MILLISECONDS.toNanos(3000));
+    var results = devices.stream().map(device -> appendText(device, 1, "p")).toList();
+    network.scheduler.advanceMillis(3000 - 1);
+    network.handshakeQueueNanos = MILLISECONDS.toNanos(2000);
+    network.cluster.getMembers().forEach(network::resetConnections);
+    network.awaitAll(results);
+
+    assertThat(countNewConnections()).isEqualTo(DEVICE_COUNT);
+  }
+
+  @Test
+  void leavesAHeadThatFrozeDuringTheOutage() {
+    network.handshakeQueueNanos = MILLISECONDS.toNanos(60_000);
+    network.cluster.getMembers().forEach(network::resetConnections);
+    network.scheduler.advanceMillis(100);
+    var result = appendText(devices.get(0), 1, "p");
+    network.scheduler.advanceMillis(10);
+    network.handshakeQueueNanos = 0;
+    network.cluster.startEpoch(List.of(SimulatedNetwork.MIDDLE, SimulatedNetwork.TAIL), true);
+
+    assertThat(network.scheduler.runUntil(result::isDone)).isLessThan(6500);
+    assertThat(result.join().isAcknowledged()).isTrue();
+  }
+
+  @Test
+  void sendsAlmostNothingElseDuringWaitsThatAQueueExplains() {
+    waitInQueue(1, 1500);
+    network.cluster.received.clear();
+
+    for (int requestId = 2; requestId < 10; requestId++) {
+      waitInQueue(requestId, 1500);
+    }
+
+    assertThat(countNewConnections()).isZero();
+    assertThat(network.cluster.countRequests(Request.Ping.class)).isZero();
+    assertThat(network.cluster.countRequests(Request.ReportLateAppend.class))
+        .as("one report in 4 s")
+        .isBetween(2L * DEVICE_COUNT, 3L * DEVICE_COUNT);
+  }
+
+  @Test
+  void keepsConnectionsWhoseQueueGrowsBeyondTheSilenceTimeout() {
+    waitInQueue(1, 2500);
+    waitInQueue(2, 4500);
+    waitInQueue(3, 8000);
+
+    assertThat(countNewConnections()).isZero();
+    assertThat(network.cluster.countRequests(Request.Append.class)).isEqualTo(3 * DEVICE_COUNT);
+  }
+
+  @Test
+  void reportsPromptlyAgainOnceTheQueueHasDrained() {
+    waitInQueue(1, 3000);
+    IntStream.range(2, 30).forEach(this::appendOnAllDevices);
+    network.cluster.received.clear();
+
+    network.cluster.stallChain();
+    var results = devices.stream().map(device -> appendText(device, 30, "p")).toList();
+    network.scheduler.advanceMillis(30);
+
+    assertThat(results).noneMatch(CompletableFuture::isDone);
+    assertThat(network.cluster.countRequests(Request.ReportLateAppend.class))
+        .isEqualTo(DEVICE_COUNT);
+  }
+
+  /** Appends on all devices, while the nodes answer nothing for {@code queueMs}. */
+  private void waitInQueue(long requestId, long queueMs) {
+    network.startOutage(MILLISECONDS.toNanos(queueMs));
+    appendOnAllDevices(requestId);
+    network.scheduler.advanceMillis(5);
   }
 
   @Test

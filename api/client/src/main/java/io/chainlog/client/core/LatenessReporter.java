@@ -1,0 +1,78 @@
+package io.chainlog.client.core;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Tells a follower that one stream's head is late, and again at each doubling of the wait. The
+ * follower announces a new head to such clients first, and learns of a head that only its clients
+ * cannot reach.
+ */
+final class LatenessReporter {
+  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+  /** A wait that a queue explains is reported this often, because a narrow link is a queue too. */
+  private static final long QUEUE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  private final CoreContext context;
+  private final RouteWatch routeWatch;
+
+  /** The wait at the last report since the stream made progress, or 0. */
+  private long reportedWaitNanos;
+
+  private long lastReportNanos;
+
+  LatenessReporter(CoreContext context, RouteWatch routeWatch) {
+    this.context = context;
+    this.routeWatch = routeWatch;
+    lastReportNanos = context.getNowNanos() - QUEUE_INTERVAL_NANOS;
+  }
+
+  void recordProgress() {
+    reportedWaitNanos = 0;
+  }
+
+  /** Returns the nanoseconds until the next report may be due. */
+  long reportIfLate(EndpointSession head, long waitedNanos, long nowNanos) {
+    long lateNanos = RouteWatch.computeLateNanos(head.getRoundTrips());
+    long propagationNanos = head.isReady() ? head.getRoundTrips().getMinNanos() : 0;
+    long dueNanos =
+        reportedWaitNanos == 0
+            ? Math.min(computeUsualWaitNanos(head, propagationNanos), MAX_DELAY_NANOS + lateNanos)
+            : reportedWaitNanos + Math.max(lateNanos, computeIntervalNanos(head));
+    long expectedNanos = head.getExpectedWaitNanos(nowNanos);
+    boolean isQueueReportDue = nowNanos - lastReportNanos >= QUEUE_INTERVAL_NANOS;
+    dueNanos =
+        Math.max(
+            dueNanos,
+            isQueueReportDue
+                ? Math.min(expectedNanos, propagationNanos + MAX_DELAY_NANOS)
+                : expectedNanos);
+    if (waitedNanos < dueNanos) {
+      return dueNanos - waitedNanos;
+    }
+    if (!routeWatch.reportHead(head, waitedNanos - propagationNanos)) {
+      return lateNanos / 2;
+    }
+    reportedWaitNanos = waitedNanos;
+    lastReportNanos = nowNanos;
+    return lateNanos;
+  }
+
+  /** A multiple of the mean queueing, or a slow head would cause a report for every append. */
+  private long computeUsualWaitNanos(EndpointSession head, long propagationNanos) {
+    long meanNanos =
+        Math.max(head.getRoundTrips().getSmoothedNanos(), context.roundTrips.getSmoothedNanos());
+    long queueingNanos = head.isReady() ? meanNanos - propagationNanos : 0;
+    return Math.max(
+        propagationNanos + MIN_DELAY_NANOS,
+        2 * queueingNanos + Math.max(queueingNanos, propagationNanos));
+  }
+
+  /** A rejection is no backlog, and moves the head only while its reports continue. */
+  private long computeIntervalNanos(EndpointSession head) {
+    return Math.min(
+        reportedWaitNanos, head.getHistory().isRejected() ? MAX_DELAY_NANOS : MAX_INTERVAL_NANOS);
+  }
+}
