@@ -6,100 +6,129 @@ import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.LogRecord;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
- * Makes every node store its catalog again after a log has gained a {@link SuccessionRule source},
- * so that most disks contradict an earlier table. The write follows a failover instead of competing
- * with its syncs, unless the next epoch waits for it.
+ * Makes every node store its catalog again after a node has become eligible for a log, and tracks
+ * which nodes the {@link SuccessionRule} admits.
  */
 final class MembershipPublisher {
-  private static final long DELAY_MS = 500;
-
   /** The catalog lists all nodes and goes to all of them, so large clusters write it less often. */
   private static final long INTERVAL_MS_PER_NODE = 5;
 
+  /** Finding the synced version reads every node's poll, so a large cluster skips some polls. */
+  private static final int NODES_PER_CHECK_INTERVAL_MS = 100;
+
   private final ClusterState state;
-  private final Map<Integer, LogRecord> previousLogs = new HashMap<>();
-  private final Set<Integer> unpublishedLogIds = new HashSet<>();
 
-  /** By log id, the table version of the first catalog after it last gained a source. */
-  private final Map<Integer, Long> catalogVersions = new HashMap<>();
+  /** By log id and node id, the table version since which that node is eligible. */
+  private final Map<Integer, Map<String, Long>> eligibilityVersions = new HashMap<>();
 
-  /** Nodes store their catalog at each election, which covers the changes of earlier leaders. */
-  private long leadershipVersion;
+  private final Map<Integer, Long> previousEpochs = new HashMap<>();
 
-  private long dueTimeMs;
+  /** The table version at which this leader last made the nodes store their catalogs. */
+  private long publishedVersion;
+
+  /** The last {@link #publishedVersion} that half of the nodes have synced. */
+  private long syncedVersion;
+
+  /** The first {@link #publishedVersion} above {@link #syncedVersion}, if there is one. */
+  private long awaitedVersion;
+
+  private boolean hasPendingWrite;
+  private boolean isUrgent;
   private long nextWriteTimeMs;
+  private long nextCheckTimeMs;
 
   MembershipPublisher(ClusterState state) {
     this.state = state;
   }
 
+  /** Nodes store their catalog at each election, which covers the changes of earlier leaders. */
   void startLeadership(long nowMs) {
-    leadershipVersion = state.getTableVersion();
-    nextWriteTimeMs = nowMs;
-    state.getLogs().forEach(log -> previousLogs.put(log.chain().logId(), log));
+    state.getLogs().forEach(this::recordLog);
+    recordPublication(nowMs);
+    nextCheckTimeMs = nowMs;
   }
 
   /** Follows the application of a command. */
   void handleCommit(List<Change> changes, long nowMs) {
     for (Change change : changes) {
       if (change instanceof Change.PutLog put) {
-        recordLog(put.log(), nowMs);
+        recordLog(put.log());
       } else if (change instanceof Change.DeleteTopic(var topic)) {
-        topic.logIds().forEach(previousLogs::remove);
-        topic.logIds().forEach(catalogVersions::remove);
-        topic.logIds().forEach(unpublishedLogIds::remove);
+        topic.logIds().forEach(eligibilityVersions::remove);
+        topic.logIds().forEach(previousEpochs::remove);
       }
     }
-    if (!unpublishedLogIds.isEmpty()
-        && changes.stream().anyMatch(Change.PutSettings.class::isInstance)) {
-      unpublishedLogIds.forEach(logId -> catalogVersions.put(logId, state.getTableVersion()));
-      unpublishedLogIds.clear();
-      nextWriteTimeMs = nowMs + INTERVAL_MS_PER_NODE * state.getNodes().size();
+    if (hasPendingWrite && changes.stream().anyMatch(MembershipPublisher::writesCatalog)) {
+      recordPublication(nowMs + INTERVAL_MS_PER_NODE * state.getNodes().size());
     }
   }
 
-  private void recordLog(LogRecord log, long nowMs) {
+  private static boolean writesCatalog(Change change) {
+    return change instanceof Change.PutSettings || change instanceof Change.PutTopic;
+  }
+
+  private void recordLog(LogRecord log) {
     int logId = log.chain().logId();
-    LogRecord previous = previousLogs.put(logId, log);
-    if (previous == null
-        || (SuccessionRule.listSourceIds(previous).containsAll(SuccessionRule.listSourceIds(log))
-            && previous.chain().epoch() / HistoryFork.EPOCHS_PER_CATALOG
-                == log.chain().epoch() / HistoryFork.EPOCHS_PER_CATALOG)) {
-      return;
+    Set<String> eligibleIds = SuccessionRule.listEligibleIds(log);
+    Map<String, Long> versions = eligibilityVersions.computeIfAbsent(logId, _ -> new HashMap<>());
+    versions.keySet().retainAll(eligibleIds);
+    boolean hasNewNode = versions.size() < eligibleIds.size();
+    eligibleIds.forEach(nodeId -> versions.putIfAbsent(nodeId, state.getTableVersion()));
+    Long previousEpoch = previousEpochs.put(logId, log.chain().epoch());
+    if (hasNewNode
+        || (previousEpoch != null
+            && previousEpoch / HistoryFork.EPOCHS_PER_CATALOG
+                != log.chain().epoch() / HistoryFork.EPOCHS_PER_CATALOG)) {
+      hasPendingWrite = true;
     }
-    if (unpublishedLogIds.isEmpty()) {
-      dueTimeMs = Math.max(nowMs + DELAY_MS, nextWriteTimeMs);
-    }
-    unpublishedLogIds.add(logId);
+  }
+
+  private void recordPublication(long earliestNextTimeMs) {
+    publishedVersion = state.getTableVersion();
+    awaitedVersion = awaitedVersion > syncedVersion ? awaitedVersion : publishedVersion;
+    hasPendingWrite = false;
+    isUrgent = false;
+    nextWriteTimeMs = earliestNextTimeMs;
   }
 
   /** Unchanged settings give the catalog a new version. */
   List<Change> planChanges(long nowMs) {
-    return unpublishedLogIds.isEmpty() || nowMs < dueTimeMs
-        ? List.of()
-        : List.of(new Change.PutSettings(state.getSettings()));
+    boolean isDue = nowMs >= nextWriteTimeMs || (isUrgent && syncedVersion == publishedVersion);
+    return hasPendingWrite && isDue
+        ? List.of(new Change.PutSettings(state.getSettings()))
+        : List.of();
   }
 
-  /**
-   * Returns whether the {@link SuccessionRule} allows {@code next} now. Otherwise the catalog that
-   * it waits for is due at once.
-   */
-  boolean requestSuccession(LogRecord next, LongSupplier syncedVersion, long nowMs) {
-    int logId = next.chain().logId();
-    if (!SuccessionRule.requiresCatalog(state.getLog(logId), next)) {
-      return true;
-    }
-    if (unpublishedLogIds.contains(logId)) {
-      dueTimeMs = nowMs;
+  /** Lifts the interval for a pending write. It still follows the sync of the previous one. */
+  void expediteWrite() {
+    isUrgent = hasPendingWrite;
+  }
+
+  /** Returns whether half of the nodes have synced a further write since the last call. */
+  boolean detectSync(LongSupplier syncedTableVersion, long nowMs) {
+    if (syncedVersion == publishedVersion || nowMs < nextCheckTimeMs) {
       return false;
     }
-    return syncedVersion.getAsLong() >= catalogVersions.getOrDefault(logId, leadershipVersion);
+    nextCheckTimeMs = nowMs + state.getNodes().size() / NODES_PER_CHECK_INTERVAL_MS;
+    long version = syncedTableVersion.getAsLong();
+    if (version < awaitedVersion) {
+      return false;
+    }
+    syncedVersion = version >= publishedVersion ? publishedVersion : awaitedVersion;
+    awaitedVersion = publishedVersion;
+    return true;
+  }
+
+  /** Returns whether the {@link SuccessionRule} lets the node be a member of the next epoch. */
+  boolean admitsNode(LogRecord log, String nodeId) {
+    Long version = eligibilityVersions.getOrDefault(log.chain().logId(), Map.of()).get(nodeId);
+    return version != null
+        && (version <= syncedVersion || SuccessionRule.hasBeenAdmitted(log, nodeId));
   }
 }

@@ -10,6 +10,7 @@ import io.chainlog.controller.planning.LogPlanner;
 import io.chainlog.controller.planning.Placement;
 import io.chainlog.controller.planning.ReservationPlanner;
 import io.chainlog.controller.planning.StandbyPlanner;
+import io.chainlog.controller.planning.SuccessionRule;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.retention.ArchiveRules;
 import io.chainlog.controller.retention.RetentionRules;
@@ -20,6 +21,7 @@ import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.Command;
 import io.chainlog.controller.state.LogEditor;
+import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -69,6 +71,8 @@ final class Reconciler {
   /** Logs that were settled and had no clients when they were last examined. */
   private final Set<Integer> idleLogs = new HashSet<>();
 
+  private final Set<Integer> logsAwaitingCatalog = new HashSet<>();
+
   /** Logs with a change in flight. */
   private final Set<Integer> pendingLogs = new HashSet<>();
 
@@ -101,7 +105,7 @@ final class Reconciler {
     reservationStep = environment.getReservationStep();
     this.state = state;
     registry = new NodeRegistry(state, published, nowMs, changedLogs::add);
-    observer = new ClusterObserver(state, registry, published, nowMs);
+    observer = new ClusterObserver(state, registry, published, publisher::admitsNode, nowMs);
     nextTrimTimeMs = nowMs;
     nextBalanceTimeMs = nowMs;
   }
@@ -159,6 +163,11 @@ final class Reconciler {
 
   /** Submits the changes that are due, and returns whether there were any. */
   boolean submitDecision(CommandSubmitter submitter, long nowMs) {
+    if (publisher.detectSync(
+        () -> new TablePropagation(state, observer, nowMs).findSyncedVersion(), nowMs)) {
+      changedLogs.addAll(logsAwaitingCatalog);
+      logsAwaitingCatalog.clear();
+    }
     if (submitter.hasPendingDecision()) {
       return submitter.canPipeline()
           && submitChanges(submitter, planFailovers(nowMs), false, nowMs);
@@ -180,7 +189,7 @@ final class Reconciler {
       CommandSubmitter submitter, List<Change> planned, boolean recordsOffsets, long nowMs) {
     List<Change> changes =
         planned.stream()
-            .filter(change -> !(change instanceof Change.PutLog put) || admitChange(put, nowMs))
+            .filter(change -> !(change instanceof Change.PutLog put) || admitChange(put))
             .toList();
     if (changes.isEmpty() && !recordsOffsets) {
       return false;
@@ -195,12 +204,21 @@ final class Reconciler {
     return !changes.isEmpty();
   }
 
-  private boolean admitChange(Change.PutLog change, long nowMs) {
-    return !isUnverified(change.log().chain().logId())
-        && publisher.requestSuccession(
-            change.log(),
-            () -> new TablePropagation(state, observer, nowMs).findSyncedVersion(),
-            nowMs);
+  /** The planners wait for the catalog where they have a choice. A recovered head has none. */
+  private boolean admitChange(Change.PutLog change) {
+    LogRecord next = change.log();
+    LogRecord previous = state.getLog(next.chain().logId());
+    return !isUnverified(next.chain().logId())
+        && (next.isFenced()
+            || next.getMemberIds().stream()
+                .allMatch(nodeId -> publisher.admitsNode(previous, nodeId)));
+  }
+
+  private void requestCatalog(ChainView view) {
+    logsAwaitingCatalog.add(view.getChain().logId());
+    if (SuccessionRule.delaysRepair(view)) {
+      publisher.expediteWrite();
+    }
   }
 
   private boolean isUnverified(int logId) {
@@ -286,6 +304,9 @@ final class Reconciler {
     TopicDescriptor raised = ReservationPlanner.raiseReservation(view, reservationStep);
     if (raised != null) {
       raisedTopics.putIfAbsent(raised.name(), raised);
+    }
+    if (SuccessionRule.awaitsCatalog(view)) {
+      requestCatalog(view);
     }
     LogPlanner.Plan plan = LogPlanner.planLog(view, placement);
     if (plan.settled()) {

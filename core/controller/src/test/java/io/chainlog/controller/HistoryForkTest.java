@@ -29,13 +29,22 @@ class HistoryForkTest {
     List<ModelNode> informedNodes = List.of(cluster.getMember(2), cluster.getSpare());
     List<ModelNode> uninformedNodes =
         cluster.nodes.stream().filter(node -> !informedNodes.contains(node)).toList();
-    uninformedNodes.forEach(ModelNode::killProcess);
+    // A third node stores the catalog that the recruit needs, and later loses that write.
+    ModelNode witness =
+        uninformedNodes.stream().filter(node -> node.replicas.isEmpty()).findAny().orElseThrow();
+    var oldCatalog = witness.catalog;
+    witness.diskFull = true;
+    witness.sendPoll();
+    uninformedNodes.stream().filter(node -> !node.equals(witness)).forEach(ModelNode::killProcess);
     cluster.waitUntilChain(15_000, informedNodes.toArray(ModelNode[]::new));
     informedNodes.getLast().startProcess();
     cluster.runFor(3000);
     long lostEpoch = cluster.getLog().epoch();
 
     informedNodes.forEach(ModelNode::killProcess);
+    witness.killProcess();
+    witness.catalog = oldCatalog;
+    witness.diskFull = false;
     cluster.leaderClockSkewMs = leaderSkewMs;
     cluster.nodes.forEach(node -> node.clockSkewMs = nodeSkewMs);
     cluster.restartControllers(backup);

@@ -315,7 +315,8 @@ class OperationsTest {
 
   @Test
   void removesHeadThatCannotActivateAnEpochDuringCorrelatedPollTimeouts() {
-    var cluster = ModelCluster.startCluster(8, 1, 0);
+    // Five nodes time out. The other five can still store the catalog that a recruit needs.
+    var cluster = ModelCluster.startCluster(10, 1, 0);
     ModelNode head = cluster.getMember(0);
     ModelNode middle = cluster.getMember(1);
     ModelNode tail = cluster.getMember(2);

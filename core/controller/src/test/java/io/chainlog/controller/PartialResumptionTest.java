@@ -2,7 +2,9 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -24,6 +26,8 @@ class PartialResumptionTest {
   private final List<ModelNode> spares =
       cluster.nodes.stream().filter(node -> !List.of(head, middle, tail).contains(node)).toList();
   private final byte[] backup = cluster.core.createSnapshot();
+
+  private final CatalogRecord.Stored backupCatalog = head.catalog;
 
   private void cutPower(List<ModelNode> deadNodes) {
     restartFromSnapshot(cluster.core.createSnapshot(), deadNodes);
@@ -48,11 +52,11 @@ class PartialResumptionTest {
 
   /** Lets a minority continue log 0, and returns that minority. */
   private List<ModelNode> continueOnMinority() {
-    List.of(head, middle, spares.getLast()).forEach(node -> node.paused = true);
+    List.of(head, spares.getFirst(), spares.getLast()).forEach(node -> node.paused = true);
     cluster.endOffset = 5000;
-    cluster.waitUntilChain(20_000, tail, spares.getFirst());
+    cluster.waitUntilChain(20_000, middle, tail);
     cluster.runFor(1000);
-    return List.of(tail, spares.getFirst());
+    return List.of(middle, tail);
   }
 
   private void rollBackBehind(List<ModelNode> minority) {
@@ -270,6 +274,55 @@ class PartialResumptionTest {
     cluster.runFor(2000);
 
     cluster.assertRefusal(cluster.sendAdmin(ADOPT), "a history that the cluster has left");
+  }
+
+  /** Starts the controllers and {@code members} on their disks of the time of the backup. */
+  private void rollBackWithMembers(List<ModelNode> members, ModelNode deadNode) {
+    for (ModelNode member : members) {
+      member.replicas.get(0).position = new LogPosition(1, 1000);
+      member.catalog = backupCatalog;
+    }
+    cluster.nodes.forEach(node -> node.paused = false);
+    restartFromSnapshot(backup, List.of(deadNode));
+  }
+
+  @Test
+  void recruitsNoNodeWhileOnlyMinorityCanStoreCatalog() {
+    List.of(head, middle, spares.getLast()).forEach(node -> node.paused = true);
+    cluster.runFor(20_000);
+
+    assertThat(cluster.getMemberIds()).doesNotContain(spares.getFirst().id);
+    assertThat(cluster.getLog().waitReason()).contains("while most nodes are down");
+    assertThat(cluster.getLog().resolution()).contains(spares.getLast().id);
+
+    spares.getLast().paused = false;
+    cluster.waitUntil(1000, () -> cluster.getLog().state() != LogStatus.State.WAITING);
+  }
+
+  @Test
+  void noticesRollbackAtOnceAfterRecruitHasJoined() {
+    head.killProcess();
+    cluster.waitUntil(10_000, () -> !cluster.getMemberIds().contains(head.id));
+    cluster.waitUntilWhole(10_000);
+
+    rollBackWithMembers(List.of(middle, tail), cluster.getMember(2));
+
+    assertThat(cluster.getStatus().halt()).contains("whose decisions the leader lacks");
+  }
+
+  /** A standby joins without a further catalog, so no other disk need show its epoch. */
+  @Test
+  void waitsForStandbyThatMayHaveJoined() {
+    head.appendsPerSecond = 100;
+    cluster.waitUntil(20_000, () -> !cluster.getLog().otherReplicas().isEmpty());
+    cluster.runFor(1000);
+    ModelNode standby = cluster.getNode(cluster.getLog().otherReplicas().getFirst().node());
+
+    cutPower(List.of(standby));
+    assertLogIsFrozen(standby);
+
+    cluster.sendAdmin(new AdminRequest.ResumeAllLogs(false));
+    cluster.waitUntilWhole(3000);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.chainlog.simulator;
 
 import io.chainlog.client.ClientOptions;
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.simulator.cluster.ConsensusModel;
 import io.chainlog.simulator.cluster.Operator;
@@ -41,8 +42,8 @@ public final class ControllerRestartCheck {
   }
 
   /**
-   * Requires that a log without a dead member acknowledges again without an operator, and every
-   * other log with a surviving member after one request.
+   * Requires that a log without a dead member or standby acknowledges again without an operator,
+   * and every other log with a surviving member after one request.
    */
   public void checkDeadNodesStopOnlyTheirLogs() {
     List<SimulatedNode> deadNodes = drawMinority(loop.getRandom().nextInt(1, 3));
@@ -53,6 +54,11 @@ public final class ControllerRestartCheck {
     }
     List<List<SimulatedNode>> members =
         cluster.getChains().stream().map(cluster::getMembers).toList();
+    List<List<String>> learnerIds =
+        cluster.getChains().stream()
+            .map(chain -> chain.learners().stream().map(NodeIdentity::nodeId).toList())
+            .toList();
+    List<String> deadNodeIds = deadNodes.stream().map(SimulatedNode::getName).toList();
     deadNodes.forEach(SimulatedNode::losePower);
     loop.writeTrace(() -> "FAULT restart of the controllers without " + deadNodes);
     consensus.getControllers().forEach(controller -> controller.crashProcess(true));
@@ -64,7 +70,8 @@ public final class ControllerRestartCheck {
 
     var independentLogs =
         IntStream.range(0, members.size())
-            .filter(index -> Collections.disjoint(members.get(index), deadNodes));
+            .filter(index -> Collections.disjoint(members.get(index), deadNodes))
+            .filter(index -> Collections.disjoint(learnerIds.get(index), deadNodeIds));
     requireAcknowledgements("independent", independentLogs, deadNodes);
     new RecoveryCheck(cluster, operator, deadNodes, TIMEOUT_NANOS).runFor(SETTLING_NANOS);
     operator.sendRequest(new AdminRequest.ResumeAllLogs(false));

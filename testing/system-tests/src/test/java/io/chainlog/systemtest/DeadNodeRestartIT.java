@@ -44,6 +44,11 @@ final class DeadNodeRestartIT {
         cluster.getNodes().stream().filter(node -> !chain.contains(node)).findAny().orElseThrow();
     // Once it is dead, no further epoch can make it a member.
     spare.killProcess();
+    createWait("the dead node is not the log's standby")
+        .until(
+            () ->
+                cluster.fetchStatus().logs().getFirst().otherReplicas().stream()
+                    .noneMatch(replica -> replica.node().equals(spare.getId())));
     fetchWholeChain(cluster);
     restartWithout(List.of(spare));
     load.waitForProgress();

@@ -53,13 +53,8 @@ record Diagnosis(State state, String reason, String resolution) {
   }
 
   private static Diagnosis diagnoseRepair(ChainHealth health, Placement placement) {
-    Diagnosis diagnosis = diagnoseChain(health);
-    if (diagnosis.state == State.WAITING && diagnosis.resolution.isEmpty()) {
-      Diagnosis succession = RollbackDiagnosis.diagnoseSuccession(health.getView(), placement);
-      if (succession != null) {
-        return succession;
-      }
-    }
+    Diagnosis diagnosis =
+        RollbackDiagnosis.addCatalogAdvice(diagnoseChain(health), health.getView(), placement);
     if (diagnosis.resolution.contains(ADD_NODE)) {
       List<NodeView> witnesses =
           placement.getNodes().stream().filter(TablePropagation::isWitness).toList();

@@ -18,8 +18,8 @@ import java.util.stream.Collectors;
 
 /**
  * Finds what the nodes that are down may know beyond a table that most catalogs confirm. By the
- * {@link SuccessionRule}, a log has committed in no later epoch if each of its sources reports an
- * intact replica without one.
+ * {@link SuccessionRule}, a log has committed in no later epoch if all its eligible nodes report
+ * none. As slack, its sources must also have intact replicas.
  */
 final class StateVerifier {
   private final ClusterState state;
@@ -81,9 +81,10 @@ final class StateVerifier {
   }
 
   private boolean isVerified(LogRecord log) {
-    List<NodeView> sources = selectExpectedNodes(SuccessionRule.listSourceIds(log));
-    return sources.stream().allMatch(NodeView::isPolling)
-        && sources.stream().allMatch(source -> hasIntactReplica(source, log));
+    return selectExpectedNodes(SuccessionRule.listEligibleIds(log)).stream()
+            .allMatch(NodeView::isPolling)
+        && selectExpectedNodes(SuccessionRule.listSourceIds(log)).stream()
+            .allMatch(source -> hasIntactReplica(source, log));
   }
 
   /** A removed node has no view. */

@@ -15,7 +15,7 @@ final class Admission {
   /** Returns the caught-up learners with evidence below {@code limit} beside {@code members}. */
   static List<ReplicaView> listLearners(ChainView view, List<ReplicaView> members, Severity limit) {
     return view.getRegisteredLearners().stream()
-        .filter(view::isReadyToJoin)
+        .filter(learner -> view.isReadyToJoin(learner) && !learner.awaitsCatalog())
         .filter(learner -> !assessLearner(learner, members).isAtLeast(limit))
         // Other holders can make it slow too, and the next epoch would then swap it out again.
         .filter(

@@ -159,7 +159,7 @@ public final class Placement {
               ReplicaView holder = view.replicas().get(node.getId());
               return holder != null
                   ? holder
-                  : new ReplicaView(node, null, NO_DURATIONS, false, false);
+                  : new ReplicaView(node, null, NO_DURATIONS, false, false, true);
             });
   }
 

@@ -268,6 +268,7 @@ public final class RecoveryPlanner {
   /** A former member joins directly, unless it caused the fence. Others first prove their link. */
   private boolean canJoin(ReplicaView replica) {
     return replica.node().isUsable()
+        && !replica.awaitsCatalog()
         && (view.isMember(replica)
             || view.isReadyToJoin(replica)
             || (view.log().dependsOnStorage(replica.getIdentity()) && !replica.avoided()));

@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param report from the latest poll of the registered incarnation, or null if that has none
  * @param avoided whether this process recently stalled on this log, or caused its fence
  * @param discarded whether it is live and holds entries that an accepted data loss gave up
+ * @param awaitsCatalog whether the {@link SuccessionRule} does not admit it as a member yet
  */
 public record ReplicaView(
     NodeView node,
     @Nullable ReplicaReport report,
     Durations durations,
     boolean avoided,
-    boolean discarded) {
+    boolean discarded,
+    boolean awaitsCatalog) {
 
   /**
    * For how long each condition has held, or 0.

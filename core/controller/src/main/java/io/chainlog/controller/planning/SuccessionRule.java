@@ -1,9 +1,7 @@
 package io.chainlog.controller.planning;
 
-import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.controller.state.EpochRecord;
 import io.chainlog.controller.state.LogRecord;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -11,37 +9,51 @@ import java.util.TreeSet;
  * Lets controllers with any earlier record of a log notice that it has committed in a later epoch,
  * without a poll from every node.
  *
- * <p>The first such epoch has a member of the last epoch that was known to be active, and that
- * member is one of the earlier record's {@link #listSourceIds sources}. It has synced the epoch's
- * marker, and reports it. An epoch without such a member waits until half of the nodes have stored
- * a catalog version from after the log last gained a source. An earlier record is then either
- * contradicted by one of any majority, or lists every present source.
+ * <p>A node becomes a member only after half of the nodes have synced a catalog version since which
+ * it has been {@link #listEligibleIds eligible} without interruption. An earlier record therefore
+ * either precedes that version, which one node of any majority shows, or names every member of the
+ * later epoch. One of those has kept the epoch's marker, and reports it.
  */
 public final class SuccessionRule {
   private SuccessionRule() {}
 
-  /** Returns the nodes of which the next running epoch contains at least one. */
+  /** Returns the nodes whose replicas the next running epoch may continue. */
   public static Set<String> listSourceIds(LogRecord log) {
     var nodeIds = new TreeSet<>(log.isFenced() ? log.chain().holders() : log.getMemberIds());
     log.epochs().forEach(epoch -> epoch.members().forEach(member -> nodeIds.add(member.nodeId())));
     return nodeIds;
   }
 
-  /** Returns whether {@code next} starts an epoch that only stored catalogs would reveal. */
-  public static boolean requiresCatalog(LogRecord previous, LogRecord next) {
-    List<NodeIdentity> members = next.getMemberIdentities();
-    return !next.isFenced()
-        && next.chain().epoch() != previous.chain().epoch()
-        && members.stream()
-            .noneMatch(
-                member -> wasActiveMember(previous, member) || wasActiveMember(next, member));
+  /** Returns the nodes that can be members of a later epoch without a further catalog version. */
+  public static Set<String> listEligibleIds(LogRecord log) {
+    Set<String> nodeIds = listSourceIds(log);
+    log.chain().learners().forEach(learner -> nodeIds.add(learner.nodeId()));
+    return nodeIds;
   }
 
-  /** The record of the active epoch is dropped once a later one has the same members. */
-  private static boolean wasActiveMember(LogRecord log, NodeIdentity member) {
-    EpochRecord first = log.epochs().getFirst();
-    return first.epoch() == log.activeEpoch()
-        ? first.containsStorage(member)
-        : log.epochs().stream().allMatch(epoch -> epoch.containsStorage(member));
+  /** Returns whether a live node is eligible for the log, but not admitted yet. */
+  public static boolean awaitsCatalog(ChainView view) {
+    return view.replicas().values().stream()
+        .filter(holder -> holder.awaitsCatalog() && holder.node().isLive())
+        .anyMatch(holder -> listEligibleIds(view.log()).contains(holder.getId()));
+  }
+
+  /** Returns whether the log is short of members while it {@link #awaitsCatalog}. */
+  public static boolean delaysRepair(ChainView view) {
+    return view.log().isFenced()
+        || new ChainHealth(view).countWritableMembers() < view.topic().chainLength();
+  }
+
+  /** Returns whether a recorded epoch shows that the node has already passed this rule. */
+  public static boolean hasBeenAdmitted(LogRecord log, String nodeId) {
+    return log.epochs().stream()
+        .filter(epoch -> !isChosenByOperator(log, epoch))
+        .flatMap(epoch -> epoch.members().stream())
+        .anyMatch(member -> member.nodeId().equals(nodeId));
+  }
+
+  private static boolean isChosenByOperator(LogRecord log, EpochRecord epoch) {
+    return log.dataLosses().stream()
+        .anyMatch(loss -> loss.ranges().isEmpty() && loss.epoch() == epoch.epoch());
   }
 }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 
 /** Combines the replicated state, the polls and the leader's timers into views for decisions. */
@@ -29,6 +30,9 @@ public final class ClusterObserver {
   private final NodeRegistry registry;
   private final PublishedState published;
 
+  /** Whether the {@code SuccessionRule} admits a node id to a log. */
+  private final BiPredicate<LogRecord, String> admitsNode;
+
   /** By log id. */
   private final Map<Integer, LogTimers> logTimers = new HashMap<>();
 
@@ -39,7 +43,12 @@ public final class ClusterObserver {
   private boolean correlatedPollTimeout;
 
   public ClusterObserver(
-      ClusterState state, NodeRegistry registry, PublishedState published, long nowMs) {
+      ClusterState state,
+      NodeRegistry registry,
+      PublishedState published,
+      BiPredicate<LogRecord, String> admitsNode,
+      long nowMs) {
+    this.admitsNode = admitsNode;
     this.state = state;
     this.published = published;
     this.registry = registry;
@@ -188,7 +197,8 @@ public final class ClusterObserver {
               timers.isAvoided(node.getIdentity(), nowMs),
               node.isLive()
                   && tracker != null
-                  && log.hasDiscarded(node.getIdentity(), tracker.getReport())));
+                  && log.hasDiscarded(node.getIdentity(), tracker.getReport()),
+              !admitsNode.test(log, nodeId)));
     }
     return new ChainView(
         log,

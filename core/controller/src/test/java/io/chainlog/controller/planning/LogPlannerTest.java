@@ -168,7 +168,8 @@ class LogPlannerTest {
       ReplicaView replica = createReplica(nodeId, Condition.HEALTHY, Status.IDLE, List.of());
       replicas.put(
           nodeId,
-          new ReplicaView(replica.node(), replica.report(), replica.durations(), true, false));
+          new ReplicaView(
+              replica.node(), replica.report(), replica.durations(), true, false, false));
     }
     List<NodeIdentity> members = MEMBER_IDS.stream().map(LogPlannerTest::createIdentity).toList();
     LogRecord log = LogRecord.createLog("t", 0, 0, 1, members).editLog().fenceEpoch(0).buildLog();
@@ -212,7 +213,8 @@ class LogPlannerTest {
             5000,
             NodeHealth.HEALTHY,
             false);
-    replicas.put("A", new ReplicaView(overdueNode, head.report(), head.durations(), false, false));
+    replicas.put(
+        "A", new ReplicaView(overdueNode, head.report(), head.durations(), false, false, false));
     replicas.put("B", createReplica("B", Condition.CRASHED, Status.ACTIVE, List.of()));
     replicas.put("D", createReplica("D", Condition.DRAINING, Status.LEARNING, suspectNode("A")));
     LogRecord log =
@@ -255,7 +257,8 @@ class LogPlannerTest {
     var replicas = new TreeMap<String, ReplicaView>();
     long epoch = log.chain().epoch();
     ReplicaView head = createReplica("A", Condition.HEALTHY, Status.IDLE, List.of(), epoch, 2);
-    replicas.put("A", new ReplicaView(head.node(), head.report(), head.durations(), true, false));
+    replicas.put(
+        "A", new ReplicaView(head.node(), head.report(), head.durations(), true, false, false));
     replicas.put("B", createReplica("B", Condition.CRASHED, Status.IDLE, List.of()));
     replicas.put(
         "C", createReplica("C", Condition.HEALTHY, Status.IDLE, List.of(), epoch, markerEpoch));
@@ -383,6 +386,7 @@ class LogPlannerTest {
         node,
         report,
         new ReplicaView.Durations(hasDeduplicationState ? 0 : 1000, 0, 0, 0),
+        false,
         false,
         false);
   }

@@ -6,13 +6,17 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.simulator.cluster.SimulatedController;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.storage.memory.MemoryDirectory;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Restarts and rollbacks of all controllers while a minority of the nodes is down. */
 class ControllerRestartScenarioTest extends Scenario {
+  /** The log's append rate has decayed to 0, so none of the new nodes becomes its standby. */
   private List<SimulatedNode> addNodes(int nodeCount) {
+    runFor(15_000);
     List<SimulatedNode> nodes = Stream.generate(cluster::addNode).limit(nodeCount).toList();
     runFor(2000);
     return nodes;
@@ -57,16 +61,16 @@ class ControllerRestartScenarioTest extends Scenario {
     assertRecovery();
   }
 
-  /** The former members keep running, so the coverage rule alone would let them continue. */
+  /** The former head keeps running, so the coverage rule alone would let it continue. */
   @RepeatedTest(SEED_COUNT)
   void assignsNoOffsetAgainAfterRollbackBehindMinority() {
     startChain(3);
     List<SimulatedNode> spares = addNodes(2);
     int commandCount = cluster.getConsensus().getCommandCount();
-    Stream.of(nodeA, nodeB, spares.getLast()).forEach(this::isolateFromServers);
-    waitForMembers(nodeC, spares.getFirst());
+    Stream.of(nodeA, spares.getFirst(), spares.getLast()).forEach(this::isolateFromServers);
+    waitForMembers(nodeB, nodeC);
     appendEntries(3);
-    Stream.of(nodeC, spares.getFirst()).forEach(SimulatedNode::losePower);
+    Stream.of(nodeB, nodeC).forEach(SimulatedNode::losePower);
     operator.setAdoptsNodeState(true);
 
     cluster.getConsensus().rollBackLog(commandCount);
@@ -99,6 +103,57 @@ class ControllerRestartScenarioTest extends Scenario {
     assertRecovery();
   }
 
+  /** Most nodes keep their latest catalogs, but none of those has run since the snapshot. */
+  @RepeatedTest(SEED_COUNT)
+  void assignsNoOffsetAgainAfterRollbackOfEveryNodeThatKnewTheRecruit() {
+    startChain(3);
+    List<SimulatedNode> spares = addNodes(2);
+    int commandCount = cluster.getConsensus().getCommandCount();
+    MemoryDirectory image = nodeC.getDirectory().copySyncedState();
+    Stream.of(nodeA, nodeB, spares.getLast()).forEach(SimulatedNode::losePower);
+    for (int round = 0; round < 10; round++) {
+      sendAppend(nodeC, createRequestId());
+      runFor(500);
+    }
+
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getConsensus().rollBackLog(commandCount);
+    nodeC.rollBackDisk(image);
+    operator.setAdoptsNodeState(true);
+    startNodesExcept(List.of(spares.getFirst()));
+
+    assertThat(appendEntry(createRequestId())).isEqualTo(3);
+    assertRecovery();
+  }
+
+  /** Every running disk is from the snapshot, in which only the standby's role names the risk. */
+  @RepeatedTest(SEED_COUNT)
+  void assignsNoOffsetAgainAfterRollbackOfAllNodesExceptTheStandby() {
+    startChain(3);
+    SimulatedNode standby = addNodes(1).getFirst();
+    while (getChain().learners().isEmpty()) {
+      appendEntries(10);
+      runFor(100);
+    }
+    runFor(1000);
+    int commandCount = cluster.getConsensus().getCommandCount();
+    Map<SimulatedNode, MemoryDirectory> images = new LinkedHashMap<>();
+    getMembers().forEach(node -> images.put(node, node.getDirectory().copySyncedState()));
+    nodeA.losePower();
+    waitUntil("the standby has joined", () -> getMembers().contains(standby));
+    appendEntries(3);
+    operator.setAdoptsNodeState(true);
+
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getConsensus().rollBackLog(commandCount);
+    images.forEach(SimulatedNode::rollBackDisk);
+    startNodesExcept(List.of(standby));
+    runFor(5000);
+
+    assertAppendsWait();
+    assertRecovery();
+  }
+
   /**
    * The head forwards the marker to its recruit, and loses power before its own sync. The recruit
    * could then lead a chain of which no other disk has a record.
@@ -108,6 +163,7 @@ class ControllerRestartScenarioTest extends Scenario {
     startChain(2);
     List<SimulatedNode> spares = addNodes(3);
     int commandCount = cluster.getConsensus().getCommandCount();
+    MemoryDirectory image = nodeA.getDirectory().copySyncedState();
     SimulatedNode uninformedSpare = spares.getLast();
     uninformedSpare.losePower();
     nodeB.losePower();
@@ -129,10 +185,11 @@ class ControllerRestartScenarioTest extends Scenario {
 
     cluster.getNodes().forEach(SimulatedNode::losePower);
     cluster.getConsensus().rollBackLog(commandCount);
+    nodeA.rollBackDisk(image);
     List.of(nodeA, nodeB, uninformedSpare).forEach(SimulatedNode::startProcess);
     appendEntries(1);
 
-    assertThat(waitReason).contains("no member of the last active one");
+    assertThat(waitReason).contains("while most nodes are down");
     assertRecovery();
   }
 }

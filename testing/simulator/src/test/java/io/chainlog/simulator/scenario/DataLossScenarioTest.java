@@ -111,6 +111,11 @@ class DataLossScenarioTest extends Scenario {
   void copiesRequestIdsOfLostRangeFromHolderBeforeGivingThemUp() {
     SimulatedNode nodeD = replaceTailWithoutCopy();
     OffsetRange lost = getReplica(nodeD).getMissingRanges().getFirst();
+    // This node gets no replica. It stores the catalog that E needs to become a member.
+    SimulatedNode witness = cluster.addNode();
+    dropMessagesTo(witness, PeerMessage.class);
+    runFor(500);
+    operator.sendRequest(new AdminRequest.DrainNode(witness.getName(), false));
     SimulatedNode nodeE = cluster.addNode();
     // E registers while most nodes are up, and receives no entry until they are down.
     Network.Rule peerBlocker = dropMessagesTo(nodeE, PeerMessage.class);
