@@ -88,7 +88,7 @@ final class RequestRouter {
         node.getHealth()
             .getReconnects()
             .recordLateReport(connection, report.logId(), report.waitedMs());
-        routeWatchers.handleLateAppend(connection, report.logId());
+        routeWatchers.handleLateAppend(connection, report);
         Replica replica = replicaFinder.apply(report.logId());
         if (replica != null) {
           replica.handleLateAppend(connection, report, routeWatchers.countWatchers(report.logId()));

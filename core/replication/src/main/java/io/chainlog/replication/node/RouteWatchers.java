@@ -33,8 +33,10 @@ public final class RouteWatchers {
   /** About 25 MB. A client without a poll repeats its request while an operation is late. */
   private static final int MAX_WATCHER_COUNT = 100_000;
 
-  /** A client repeats its report within this time while the append is late. */
-  private static final long REPORT_VALIDITY_NANOS = 1_000_000_000;
+  /** A client repeats its report when the wait has doubled, and within these bounds. */
+  private static final long MIN_REPORT_VALIDITY_NANOS = 1_000_000_000;
+
+  private static final long MAX_REPORT_VALIDITY_NANOS = 10_000_000_000L;
 
   private static final long FAST_INTERVAL_NANOS = 500_000;
   private static final long SLOW_INTERVAL_NANOS = 10_000_000;
@@ -50,8 +52,8 @@ public final class RouteWatchers {
     /** All other polls, in order of arrival. Those below {@code dueSequence} are being answered. */
     final SequencedMap<ClientConnection, PacedPoll> pacedPolls = new LinkedHashMap<>();
 
-    /** The time of each paced poll's last report of a late append. */
-    final Map<ClientConnection, Long> reportTimes = new LinkedHashMap<>();
+    /** When each paced poll's last report of a late append expires. */
+    final Map<ClientConnection, Long> reportExpiryTimes = new LinkedHashMap<>();
 
     final ReplaceableTimer pacingTimer =
         new ReplaceableTimer(scheduler, () -> sendPacedAnswers(this));
@@ -122,8 +124,8 @@ public final class RouteWatchers {
   }
 
   /** Gives the connection's poll priority at the present or the next change of the head. */
-  void handleLateAppend(ClientConnection connection, int logId) {
-    LogWatchers watchers = watchersByLogId.get(logId);
+  void handleLateAppend(ClientConnection connection, Request.ReportLateAppend report) {
+    LogWatchers watchers = watchersByLogId.get(report.logId());
     PacedPoll poll = watchers == null ? null : watchers.pacedPolls.get(connection);
     if (watchers == null || poll == null) {
       return;
@@ -131,7 +133,11 @@ public final class RouteWatchers {
     if (watchers.isPacingHeadChange && poll.sequence() < watchers.dueSequence) {
       answerPoll(watchers, connection);
     } else {
-      watchers.reportTimes.put(connection, scheduler.getMonotonicNanos());
+      long validityNanos =
+          Math.min(
+              MIN_REPORT_VALIDITY_NANOS + report.waitedMs() * 1_000_000L,
+              MAX_REPORT_VALIDITY_NANOS);
+      watchers.reportExpiryTimes.put(connection, scheduler.getMonotonicNanos() + validityNanos);
     }
   }
 
@@ -189,13 +195,13 @@ public final class RouteWatchers {
   private void answerLateClients(LogWatchers watchers) {
     long nowNanos = scheduler.getMonotonicNanos();
     var connections = new ArrayList<ClientConnection>();
-    watchers.reportTimes.forEach(
-        (connection, reportNanos) -> {
-          if (nowNanos - reportNanos < REPORT_VALIDITY_NANOS) {
+    watchers.reportExpiryTimes.forEach(
+        (connection, expiryNanos) -> {
+          if (nowNanos - expiryNanos < 0) {
             connections.add(connection);
           }
         });
-    watchers.reportTimes.clear();
+    watchers.reportExpiryTimes.clear();
     connections.forEach(connection -> answerPoll(watchers, connection));
   }
 
@@ -240,7 +246,7 @@ public final class RouteWatchers {
     Request.WatchRoute poll =
         paced == null ? watchers.urgentPolls.remove(connection) : paced.request();
     if (poll != null) {
-      watchers.reportTimes.remove(connection);
+      watchers.reportExpiryTimes.remove(connection);
       watcherCount--;
       Set<LogWatchers> logs = watchedLogs.get(connection);
       if (logs != null) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 final class RouteWatchersTest implements Scheduler {
   private final List<Response> responses = new ArrayList<>();
   private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
+  private long nowNanos;
   private long lastDelayNanos;
   private LogRoute route = new LogRoute(0, 1, List.of("a", "b", "c"));
   private boolean isHead;
@@ -88,14 +89,30 @@ final class RouteWatchersTest implements Scheduler {
     watchers.addWatcher(lateBefore, new Request.WatchRoute(2, 0, 1, 3, false));
     watchers.addWatcher(lateAfter, new Request.WatchRoute(3, 0, 1, 3, false));
 
-    watchers.handleLateAppend(lateBefore, 0);
+    watchers.handleLateAppend(lateBefore, createReport(15));
     changeRoute(2, "b", "c");
-    watchers.handleLateAppend(lateAfter, 0);
+    watchers.handleLateAppend(lateAfter, createReport(15));
 
     assertThat(responses)
         .hasSize(27)
         .startsWith(new Response.Route(2, route))
         .endsWith(new Response.Route(3, route));
+  }
+
+  @Test
+  void keepsThePriorityOfAReportUntilItsWaitHasDoubled() {
+    addWatchers(1000, 1, false);
+    var shortWait = new RecordingConnection();
+    var longWait = new RecordingConnection();
+    watchers.addWatcher(shortWait, new Request.WatchRoute(2, 0, 1, 3, false));
+    watchers.addWatcher(longWait, new Request.WatchRoute(3, 0, 1, 3, false));
+    watchers.handleLateAppend(shortWait, createReport(15));
+    watchers.handleLateAppend(longWait, createReport(4000));
+
+    nowNanos += 4_000_000_000L;
+    changeRoute(2, "b", "c");
+
+    assertThat(responses).hasSize(26).startsWith(new Response.Route(3, route));
   }
 
   @Test
@@ -121,6 +138,10 @@ final class RouteWatchersTest implements Scheduler {
     assertThat(responses).isEmpty();
   }
 
+  private static Request.ReportLateAppend createReport(int waitedMs) {
+    return new Request.ReportLateAppend(1, 0, "a", waitedMs, true, false);
+  }
+
   private void addWatchers(int count, long epoch, boolean watchesAllMembers) {
     for (int index = 0; index < count; index++) {
       watchers.addWatcher(
@@ -135,7 +156,7 @@ final class RouteWatchersTest implements Scheduler {
 
   @Override
   public long getMonotonicNanos() {
-    return 0;
+    return nowNanos;
   }
 
   @Override
