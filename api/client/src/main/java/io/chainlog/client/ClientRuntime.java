@@ -1,6 +1,7 @@
 package io.chainlog.client;
 
 import io.chainlog.client.core.ClientGroup;
+import io.chainlog.client.core.Connector;
 import io.chainlog.client.core.CoreEnvironment;
 import io.chainlog.client.netty.NettyConnector;
 import io.chainlog.client.netty.NettyScheduler;
@@ -33,7 +34,15 @@ public final class ClientRuntime implements AutoCloseable {
 
   private @Nullable ChainlogClient sharedClient;
 
-  private ClientRuntime(ClientOptions options) {
+  private final ConnectorFactory connectors;
+
+  /** For chainlog's own servers, which reach nodes at other addresses. It is not a stable API. */
+  public interface ConnectorFactory {
+    Connector createConnector(EventLoop loop, Connector publicConnector);
+  }
+
+  private ClientRuntime(ClientOptions options, ConnectorFactory connectors) {
+    this.connectors = connectors;
     this.options = options;
     checkCredential(options.getCredential());
     var sslContexts = new SslContextCache(options::getTrustedAuthorities);
@@ -55,7 +64,12 @@ public final class ClientRuntime implements AutoCloseable {
    * @throws IllegalArgumentException if the trusted certificates cannot be read
    */
   public static ClientRuntime start(ClientOptions options) {
-    return new ClientRuntime(options);
+    return start(options, (loop, connector) -> connector);
+  }
+
+  /** See {@link ConnectorFactory}. */
+  public static ClientRuntime start(ClientOptions options, ConnectorFactory connectors) {
+    return new ClientRuntime(options, connectors);
   }
 
   /** Creates a client. */
@@ -157,10 +171,10 @@ public final class ClientRuntime implements AutoCloseable {
     transport.close();
   }
 
-  private static CoreEnvironment createEnvironment(EventLoop loop, SslContextCache sslContexts) {
+  private CoreEnvironment createEnvironment(EventLoop loop, SslContextCache sslContexts) {
     return new CoreEnvironment(
         new NettyScheduler(loop),
-        new NettyConnector(sslContexts::findContext, loop),
+        connectors.createConnector(loop, new NettyConnector(sslContexts::findContext, loop)),
         new SplittableRandom(SEEDS.nextLong()));
   }
 

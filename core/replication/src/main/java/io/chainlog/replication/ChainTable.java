@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's copy of the controllers' committed table. Its version never decreases. */
@@ -201,6 +202,23 @@ public final class ChainTable {
   public String getSite(String nodeId) {
     NodeDescriptor node = findNode(nodeId);
     return node == null ? "" : node.site();
+  }
+
+  public List<NodeDescriptor> listNodes() {
+    return List.copyOf(nodes.values());
+  }
+
+  /** Returns the members of chains, or all nodes if there is none. Others may have stopped. */
+  public List<NodeDescriptor> listContactNodes() {
+    List<NodeDescriptor> members =
+        chains.values().stream()
+            .flatMap(chain -> chain.members().stream())
+            .map(member -> member.identity().nodeId())
+            .distinct()
+            .sorted()
+            .flatMap(nodeId -> Stream.ofNullable(nodes.get(nodeId)))
+            .toList();
+    return members.isEmpty() ? listNodes() : members;
   }
 
   public @Nullable NodeDescriptor findNode(String nodeId) {

@@ -1,5 +1,8 @@
 package io.chainlog.cluster;
 
+import io.chainlog.protocol.Addresses;
+import java.util.stream.Stream;
+
 /**
  * One run of a gateway process, with its advertised addresses ({@code host:port}). An absent
  * address or label is empty.
@@ -16,4 +19,24 @@ public record GatewayDescriptor(
     String kafkaAddress,
     String peerAddress,
     String site,
-    int latestVersion) {}
+    int latestVersion) {
+  /** Throws {@link IllegalArgumentException} unless every node can use the values. */
+  public void checkValues() {
+    NodeIdentity.checkId("gateway", gatewayId);
+    if (!site.isEmpty()) {
+      SiteLabels.checkLabel(site);
+    }
+    checkAddress(clientAddress);
+    checkAddress(peerAddress);
+    Stream.of(httpAddress, kafkaAddress)
+        .filter(address -> !address.isEmpty())
+        .forEach(GatewayDescriptor::checkAddress);
+  }
+
+  private static void checkAddress(String address) {
+    if (address.length() > 300 || Addresses.parseAddress(address).getPort() == 0) {
+      throw new IllegalArgumentException(
+          "a gateway address needs at most 300 characters and a port");
+    }
+  }
+}

@@ -1,4 +1,5 @@
 package io.chainlog.controllerserver;
+import io.chainlog.transport.security.CertificateRole;
 
 import io.chainlog.cluster.GatewayPoll;
 import io.chainlog.cluster.Poll;
@@ -53,6 +54,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
 
   private volatile @Nullable PollResponder currentResponder;
   private List<ReplicaReport> lastReports = List.of();
+private @Nullable CertificateRole role;
 
   private NodeConnection(
       Channel channel,
@@ -117,7 +119,12 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
   }
 
   private void handleFrame(ByteBuf input, int frameBytes) {
-    switch (deltas.restoreMessage(ControlCodec.decodeMessage(input, frameBytes))) {
+    ControlMessage message = ControlCodec.decodeMessage(input, frameBytes);
+ if (role == null) { role = CertificateRole.getRemoteRole(channel); }
+ if (role == CertificateRole.GATEWAY && !(message instanceof ControlMessage.GatewayPollRequest)) {
+ throw new MalformedDataException("a gateway's certificate does not allow " + message.getClass().getSimpleName());
+ }
+ switch (deltas.restoreMessage(message)) {
       case ControlMessage.PollRequest request -> handlePoll(request.poll());
       case ControlMessage.GatewayPollRequest(GatewayPoll poll) -> handleGatewayPoll(poll);
       case ControlMessage.AdminRequest(long correlationId, String json, String credentialId) ->
@@ -139,6 +146,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
   }
 
   private void handleGatewayPoll(GatewayPoll poll) {
+poll.gateway().checkValues();
     if (queuedGatewayPoll.getAndSet(poll) == null) {
       batcher.addDelivery(
           () ->

@@ -15,7 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.function.LongSupplier;
 
-/** A node's HTTP port: the data API, the status page, health and metrics. */
+/** A node's or gateway's HTTP port: the data API, the status page, health and metrics. */
 public final class NodeHttpServer implements AutoCloseable {
   private final HttpListener listener;
   private final ClientGateway gateway;
@@ -25,17 +25,15 @@ public final class NodeHttpServer implements AutoCloseable {
     this.gateway = gateway;
   }
 
-  /**
-   * {@code clientAddress} is the node's own, through which requests find the rest of the cluster.
-   */
+  
   public static NodeHttpServer startServer(
       ListenAddress address,
-      HostPort clientAddress,
+      ClientGateway.Network network,
       SecurityContext security,
       LongSupplier clusterIdSupplier,
       ProcessProbe probe)
       throws IOException {
-    var gateway = new ClientGateway(clientAddress.toString(), security, clusterIdSupplier);
+    var gateway = new ClientGateway(network, security, clusterIdSupplier);
     var routes = new ArrayList<Route>();
     routes.addAll(new AppendEndpoints(gateway).createRoutes());
     routes.addAll(new ReadEndpoints(gateway).createRoutes());

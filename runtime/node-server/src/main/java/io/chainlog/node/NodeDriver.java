@@ -1,4 +1,6 @@
 package io.chainlog.node;
+import io.chainlog.node.client.ClientPort;
+import io.chainlog.node.control.RelayRoutes;
 
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
@@ -33,6 +35,7 @@ final class NodeDriver implements NodeEnvironment {
   private final ClientListener clientListener;
   private final ClientDelayProbe delayProbe;
   private final CredentialClock credentialClock;
+private final RelayRoutes relayRoutes;
 
   NodeDriver(
       NodeRuntime runtime,
@@ -59,9 +62,11 @@ final class NodeDriver implements NodeEnvironment {
     core =
         new NodeCore(
             descriptor, config.controllerAddresses(), store, catalogFile, runtime.coreLoop(), this);
-    peerSender = new PeerSender(runtime, core::handlePeerDisconnect);
+    relayRoutes = RelayRoutes.createForNode(descriptor, runtime.sockets().getSecurity());
+peerSender = new PeerSender(runtime, core::handlePeerDisconnect);
     pollSender = new PollSender(runtime, this::handlePollReply, core::handleControllerDisconnect);
-    clientListener = new ClientListener(runtime, clientLoops, core);
+    var backend = new NodeBackend(runtime, core);
+clientListener = new ClientListener(ClientPort.createPort(runtime), clientLoops, _ -> backend);
     delayProbe = new ClientDelayProbe(runtime.coreLoop(), clientLoops, core.getDelays());
   }
 
@@ -69,7 +74,8 @@ final class NodeDriver implements NodeEnvironment {
   void startDriver() throws IOException {
     runtime.coreLoop().execute(core::startNode);
     runtime.coreLoop().execute(delayProbe::probeNextLoop);
-    new PeerAcceptor(
+    clientListener.startListening();
+new PeerAcceptor(
             runtime,
             this::handlePeerMessage,
             core::handlePeerDisconnect,
@@ -80,8 +86,7 @@ final class NodeDriver implements NodeEnvironment {
                         .coreLoop()
                         .runGuarded(
                             () -> core.handlePartialFrame(sender, byteCount, pendingFrameBytes)))
-        .startListening();
-    clientListener.startListening();
+        .startListening(clientListener::addInternalConnection);
   }
 
   @Override
@@ -89,7 +94,9 @@ final class NodeDriver implements NodeEnvironment {
     return runtime.config().copyDeadline().toNanos();
   }
 
-  NodeCore getCore() {
+  RelayRoutes getRelayRoutes() { return relayRoutes; }
+
+NodeCore getCore() {
     return core;
   }
 
@@ -159,6 +166,7 @@ final class NodeDriver implements NodeEnvironment {
 
   private void handlePollReply(String controllerAddress, PollReply reply) {
     core.handlePollReply(controllerAddress, reply);
+relayRoutes.applyTable(core.getTable());
     runtime.topicGeneration().set(core.getTable().getTopicGeneration());
     runtime.clusterId().set(core.getClusterId());
     core.getClock().findConfirmedTimeMs().ifPresent(credentialClock::recordClusterTime);

@@ -203,7 +203,7 @@ public final class NodeServer implements AutoCloseable {
     int replicaCount = store.getLogs().size();
     var checkpointGateway =
         new ClientGateway(
-            config.clientAddress().advertised().toString(), security, runtime.clusterId()::get);
+            driver.getRelayRoutes(), security, runtime.clusterId()::get);
     resources.push(checkpointGateway);
     var compactor =
         new CheckpointCompactor(
@@ -216,7 +216,7 @@ public final class NodeServer implements AutoCloseable {
     if (kafka != null) {
       var clients =
           new ClientGateway(
-              config.clientAddress().advertised().toString(), security, runtime.clusterId()::get);
+              driver.getRelayRoutes(), security, runtime.clusterId()::get);
       resources.push(clients);
       var gateway =
           new KafkaGateway(
@@ -241,8 +241,7 @@ public final class NodeServer implements AutoCloseable {
               List.copyOf(metricSources));
       resources.push(
           NodeHttpServer.startServer(
-              httpAddress,
-              config.clientAddress().advertised(),
+              httpAddress, driver.getRelayRoutes(),
               security,
               runtime.clusterId()::get,
               probe));

@@ -2,6 +2,7 @@ package io.chainlog.transport;
 
 import io.chainlog.protocol.FrameFormat;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
@@ -93,12 +94,13 @@ public final class FrameDecoder extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeAfterError(context.channel(), cause);
+  }
+
+  public static void closeAfterError(Channel channel, Throwable cause) {
     LOGGER
         .atLevel(cause instanceof IOException ? Level.DEBUG : Level.WARN)
-        .log(
-            "Closing the connection with {}: {}",
-            context.channel().remoteAddress(),
-            cause.toString());
-    var _ = context.close();
+        .log("Closing the connection with {}: {}", channel.remoteAddress(), cause.toString());
+    var _ = channel.close();
   }
 }

@@ -58,7 +58,7 @@ public final class Sockets {
     return security;
   }
 
-  /** Listens for nodes and controllers, which must present a certificate of the cluster. */
+  /** Listens for servers with a certificate of the cluster. The caller checks its role. */
   public Channel listenForMembers(
       ListenAddress address, EventLoopGroup group, Consumer<Channel> initializer)
       throws IOException {

@@ -25,6 +25,9 @@ public record PeerHandshake(
     long clusterId, Purpose purpose, NodeIdentity sender, NodeIdentity receiver) {
   public static final int MAX_FRAME_BYTES = 4096;
 
+  /** The bytes that {@link #isHandshake} needs. */
+  public static final int PREFIX_BYTES = 8;
+
   private static final int MAGIC = 0x43_4c_50_52; // "CLPR"
   private static final int VERSION = 3;
 
@@ -35,7 +38,10 @@ public record PeerHandshake(
     COPY,
     /** Nothing; its end reports a crash. The acceptor keeps the first and second independent. */
     FIRST_LIVENESS,
-    SECOND_LIVENESS
+    SECOND_LIVENESS,
+
+    /** A gateway asks whether tokens are valid, and the acceptor answers each question. */
+    CREDENTIALS
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -50,6 +56,11 @@ public record PeerHandshake(
     writeIdentity(output, sender);
     writeIdentity(output, receiver);
     FrameFormat.finishFrame(output, frameIndex);
+  }
+
+  /** Returns false if the connection begins with another protocol. */
+  public static boolean isHandshake(ByteBuf input) {
+    return input.getInt(input.readerIndex() + FrameFormat.LENGTH_BYTES) == MAGIC;
   }
 
   /** Consumes one frame, or throws {@link MalformedDataException}. */

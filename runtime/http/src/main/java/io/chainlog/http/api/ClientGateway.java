@@ -1,4 +1,5 @@
 package io.chainlog.http.api;
+import java.util.List;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ClientOptions;
@@ -25,15 +26,20 @@ public final class ClientGateway implements AutoCloseable {
 
   private record Session(ClientRuntime runtime, ChainlogClient client, String token) {}
 
-  private final String nodeAddress;
+  /** How the client reaches the nodes. */
+ public interface Network extends ClientRuntime.ConnectorFactory {
+ List<String> getBootstrapAddresses();
+ }
+
+ private final Network network;
   private final SecurityContext security;
   private final LongSupplier clusterIdSupplier;
   private @Nullable Session session;
 
   /** {@code clusterIdSupplier} returns the node's cluster id, or 0 before it has joined. */
   public ClientGateway(
-      String nodeAddress, SecurityContext security, LongSupplier clusterIdSupplier) {
-    this.nodeAddress = nodeAddress;
+      Network network, SecurityContext security, LongSupplier clusterIdSupplier) {
+    this.network = network;
     this.security = security;
     this.clusterIdSupplier = clusterIdSupplier;
   }
@@ -55,7 +61,7 @@ public final class ClientGateway implements AutoCloseable {
           .execute(session.runtime()::close);
     }
     ClientOptions options =
-        ClientOptions.builder(nodeAddress)
+        ClientOptions.builder(String.join(",", network.getBootstrapAddresses()))
             .setThreadCount(1)
             .setClusterId(clusterId)
             .setCredential(token)
@@ -65,7 +71,7 @@ public final class ClientGateway implements AutoCloseable {
             .setBlockWhenFull(false)
             .setTotalSubscriptionBytes(SUBSCRIPTION_BYTES)
             .build();
-    ClientRuntime runtime = ClientRuntime.start(options);
+    ClientRuntime runtime = ClientRuntime.start(options, network);
     session = new Session(runtime, runtime.createClient("http-gateway"), token);
     return session.client();
   }

@@ -1,6 +1,10 @@
 package io.chainlog.node.client;
+import io.chainlog.transport.security.CertificateRole;
+import io.chainlog.transport.security.Credential;
+import io.netty.channel.Channel;
+import java.util.concurrent.CompletableFuture;
 
-import io.chainlog.node.runtime.NodeRuntime;
+import io.chainlog.node.port.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.FrameFormat;
 import io.chainlog.protocol.MalformedDataException;
@@ -30,11 +34,15 @@ final class ClientHandshake extends ByteToMessageDecoder {
   private static final long TIMEOUT_SECONDS = 30;
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final NodeRuntime runtime;
+  private final ClientPort port;
   private final @Nullable String limitMessage;
+
+/** Whether the connection has come through the peer port. */
+private final boolean isInternal;
   private final BiConsumer<ClientSession, Response.Welcome> successHandler;
   private @Nullable Future<?> timeout;
   private boolean finished;
+private boolean hasHello;
 
   /**
    * {@code limitMessage} is set past the node's connection limit. That refusal waits for Hello,
@@ -42,10 +50,10 @@ final class ClientHandshake extends ByteToMessageDecoder {
    * the handshake. {@code successHandler} replaces this handler, which passes on any further input.
    */
   ClientHandshake(
-      NodeRuntime runtime,
-      @Nullable String limitMessage,
+      ClientPort port, boolean isInternal, @Nullable String limitMessage,
       BiConsumer<ClientSession, Response.Welcome> successHandler) {
-    this.runtime = runtime;
+    this.port = port;
+this.isInternal = isInternal;
     this.limitMessage = limitMessage;
     this.successHandler = successHandler;
   }
@@ -77,20 +85,34 @@ final class ClientHandshake extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     try {
       int frameBytes =
-          finished ? -1 : FrameFormat.findFrameBytes(input, RequestDecoder.MAX_REQUEST_BYTES);
+          finished || hasHello ? -1 : FrameFormat.findFrameBytes(input, RequestDecoder.MAX_REQUEST_BYTES);
       if (frameBytes < 0) {
         return;
       }
       if (!(RequestCodec.decodeRequest(input, frameBytes) instanceof Request.Hello hello)) {
         throw new MalformedDataException("Hello must be the first request");
       }
-      handleHello(context, hello);
-    } catch (MalformedDataException exception) {
+      hasHello = true;
+ prepareHello(context, hello);
+ } catch (MalformedDataException exception) {
       refuseConnection(context, ErrorCode.MALFORMED_FRAME, String.valueOf(exception.getMessage()));
-    } catch (AuthenticationException exception) {
+ } }
+
+ /** The superclass would go on reading while a gateway waits for a node's verdict. */
+ @Override
+ public void channelReadComplete(ChannelHandlerContext context) {}
+
+ private void prepareHello(ChannelHandlerContext context, Request.Hello hello) {
+ CompletableFuture<Boolean> verdict = port.sockets().getSecurity().prepareAuthentication(hello.credential());
+ context.channel().config().setAutoRead(verdict.isDone());
+ var _ = verdict.thenRunAsync(() -> {
+ if (finished) { return; }
+ context.channel().config().setAutoRead(true);
+ try { handleHello(context, hello); } catch (AuthenticationException exception) {
       refuseConnection(context, exception.getErrorCode(), String.valueOf(exception.getMessage()));
-    }
-  }
+ }
+ }, context.executor());
+ }
 
   private void handleHello(ChannelHandlerContext context, Request.Hello hello)
       throws AuthenticationException {
@@ -110,32 +132,36 @@ final class ClientHandshake extends ByteToMessageDecoder {
                   ProtocolOptions.REQUIRED.bits()));
       return;
     }
-    SecurityContext security = runtime.sockets().getSecurity();
+    SecurityContext security = port.sockets().getSecurity();
     // Read first, so that a concurrent reload causes another verification.
     int keyGeneration = security.getKeyGeneration();
     var session =
         new ClientSession(
             hello.credential(),
-            security.authenticateClient(hello.credential()),
+            isInternal && hello.credential().isEmpty() ? getCertificateCredential(context.channel()) : security.authenticateClient(hello.credential()),
             keyGeneration,
-            runtime.topicGeneration().get(),
+            port.topicGeneration().get(),
             hello.options().selectKnownOptions(),
-            runtime.config().maxPayloadBytes());
+            port.maxPayloadBytes());
     finishHandshake();
     successHandler.accept(
         session,
         new Response.Welcome(
             hello.correlationId(),
-            runtime.clusterId().get(),
-            runtime.identity().nodeId(),
+            port.clusterId().get(),
+            port.serverId(),
             session.maxPayloadBytes(),
             session.topicGeneration(),
             session.options(),
             RANDOM.nextLong() | 1));
   }
 
-  private void refuseConnection(ChannelHandlerContext context, ErrorCode code, String message) {
-    runtime.refusals().recordEvent(code);
+  private static Credential getCertificateCredential(Channel channel) {
+ return CertificateRole.getRemoteRole(channel) == CertificateRole.GATEWAY ? Credential.GATEWAY : Credential.UNRESTRICTED;
+ }
+
+ private void refuseConnection(ChannelHandlerContext context, ErrorCode code, String message) {
+    port.refusals().recordEvent(code);
     finishHandshake();
     ByteBuf frame = context.alloc().directBuffer();
     ResponseCodec.encodeResponse(new Response.Refused(0, code, message, null), frame);

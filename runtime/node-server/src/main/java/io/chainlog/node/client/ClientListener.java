@@ -1,4 +1,8 @@
 package io.chainlog.node.client;
+import io.chainlog.transport.security.CertificateRole;
+import java.util.function.BooleanSupplier;
+import io.chainlog.replication.MemoryLimits;
+import java.util.function.Function;
 
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.linux.DescriptorTable;
@@ -26,36 +30,33 @@ public final class ClientListener {
 
   private static final AttributeKey<Boolean> REFUSED = AttributeKey.valueOf("refused");
 
-  private final NodeRuntime runtime;
+  private final ClientPort port;
   private final List<ClientLoop> loops;
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final ClientDrainer drainer = new ClientDrainer();
-  private final int connectionLimit;
+  
 
-  public ClientListener(NodeRuntime runtime, List<NodeLoop> nodeLoops, NodeCore core) {
-    this.runtime = runtime;
-    this.connectionLimit = runtime.config().computeConnectionLimits().clientLimit();
-    var dispatcher =
-        new RequestDispatcher(runtime, core, () -> connectionCount.get() > connectionLimit / 4 * 3);
-    var transitBudget = new TransitBudget(core.getMemoryLimits().getResponseBytes());
+  /** {@code backends} returns the core that serves each of {@code nodeLoops}. */
+  public ClientListener(ClientPort port, List<NodeLoop> nodeLoops, Function<NodeLoop, ClientBackend> backends) {
+    this.port = port;
+    boolean secured = port.sockets().getSecurity().getConfig().isEnabled();
+    // A gateway's route polls are how its clients leave it.
+    BooleanSupplier isNearLimit = () -> port.role() == CertificateRole.MEMBER && connectionCount.get() > port.connectionLimit() / 4 * 3;
+    var transitBudget = new TransitBudget(new MemoryLimits(Runtime.getRuntime().maxMemory()).getResponseBytes());
     var barrier = new RoundBarrier();
     long inputBytes = MemoryBudget.getProcessBudget().getPartialInputBytes() / nodeLoops.size();
     var unsentBytes = new AtomicLong();
     long unsentLimitBytes = MemoryBudget.getProcessBudget().getUnsentResponseBytes();
-    loops =
-        nodeLoops.stream()
+    loops = nodeLoops.stream()
             .map(
                 loop ->
-                    new ClientLoop(
-                        runtime,
-                        loop,
-                        dispatcher,
+                    new ClientLoop(port, loop, new RequestDispatcher(backends.apply(loop), secured, isNearLimit),
                         transitBudget,
                         new InputBudget(inputBytes),
                         new ResponseBudget(unsentBytes, unsentLimitBytes, nodeLoops.size()),
                         new RoundPacer(
-                            runtime.config().roundInterval().toNanos(),
+                            port.roundInterval().toNanos(),
                             nodeLoops.size(),
                             System.nanoTime()),
                         barrier))
@@ -65,13 +66,7 @@ public final class ClientListener {
   public void startListening() throws IOException {
     DescriptorTable.reserveCapacity();
     loops.forEach(ClientLoop::startLoop);
-    runtime
-        .sockets()
-        .listenForClients(
-            runtime.config().clientAddress(),
-            runtime.handshakeGroup(),
-            runtime.handshakeGroup(),
-            this::initializeChannel)
+    port.sockets().listenForClients(port.address(), port.handshakeGroup(), port.handshakeGroup(), this::initializeChannel)
         .pipeline()
         .addFirst(new ConnectionLimiter());
   }
@@ -89,22 +84,32 @@ public final class ClientListener {
     loops.forEach(ClientLoop::submitCoreResponses);
   }
 
-  private void initializeChannel(Channel channel) {
-    ClientLoop loop = loops.get(Math.floorMod(nextLoopIndex.getAndIncrement(), loops.size()));
+  /** Takes over a connection of the peer port. It counts toward the limit, but is not refused. */
+ public void addInternalConnection(Channel channel) {
+ connectionCount.incrementAndGet();
+ var _ = channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+ addHandshake(channel, /* isInternal= */ true);
+ }
+
+ private void initializeChannel(Channel channel) {
+ addHandshake(channel, /* isInternal= */ false);
+ port.instrumentation().initializeChannel(channel, NodeInstrumentation.RemoteKind.CLIENT);
+ }
+
+ private void addHandshake(Channel channel, boolean isInternal) { ClientLoop loop = loops.get(Math.floorMod(nextLoopIndex.getAndIncrement(), loops.size()));
     String limitMessage =
         channel.hasAttr(REFUSED)
-            ? "node has connectionLimit=" + connectionLimit + "; raise its ulimit -n"
+            ? port.serverId() + " has connectionLimit=" + port.connectionLimit() + "; raise its ulimit -n"
             : null;
     // Netty keeps the allocator of a channel's first read.
     channel.config().setRecvByteBufAllocator(loop.getReadQuantum());
     channel
         .pipeline()
         .addLast(
-            new ClientHandshake(
-                runtime,
+            new ClientHandshake(port, isInternal,
                 limitMessage,
                 (session, welcome) -> moveToLoop(channel, loop, session, welcome)));
-    runtime.instrumentation().initializeChannel(channel, NodeInstrumentation.RemoteKind.CLIENT);
+    
   }
 
   private void moveToLoop(
@@ -120,11 +125,11 @@ public final class ClientListener {
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       var channel = (Channel) accepted;
-      if (connectionCount.get() >= connectionLimit + MAX_PENDING_REFUSALS) {
+      if (connectionCount.get() >= port.connectionLimit() + MAX_PENDING_REFUSALS) {
         channel.unsafe().closeForcibly();
         return;
       }
-      if (connectionCount.incrementAndGet() > connectionLimit) {
+      if (connectionCount.incrementAndGet() > port.connectionLimit()) {
         channel.attr(REFUSED).set(true);
       }
       var _ = channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());

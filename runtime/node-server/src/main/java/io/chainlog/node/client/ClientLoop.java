@@ -68,26 +68,24 @@ final class ClientLoop {
   private @Nullable ResponseChunk coreResponses;
 
   ClientLoop(
-      NodeRuntime runtime,
-      NodeLoop loop,
-      RequestDispatcher dispatcher,
+      ClientPort port, NodeLoop loop, RequestDispatcher dispatcher,
       TransitBudget transitBudget,
       InputBudget inputBudget,
       ResponseBudget responseBudget,
       RoundPacer pacer,
       RoundBarrier barrier) {
 
-    this.coreLoop = runtime.coreLoop();
-    this.refusals = runtime.refusals();
+    this.coreLoop = dispatcher.getBackend().getCoreLoop();
+    this.refusals = port.refusals();
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.transitBudget = transitBudget;
     this.inputBudget = inputBudget;
     this.responseBudget = responseBudget;
     this.pacer = pacer;
-    this.requests = new RequestHandoff(coreLoop, dispatcher);
+    this.requests = new RequestHandoff(coreLoop, dispatcher, /* runsOnCoreLoop= */ coreLoop.equals(loop));
     this.barrier = barrier.addParticipant(requests::notifyCore);
-    this.sessionChecker = new SessionChecker(runtime, loop);
+    this.sessionChecker = new SessionChecker(port, loop);
   }
 
   void startLoop() {
@@ -262,7 +260,11 @@ final class ClientLoop {
 
   private void flushResponses() {
     chunkCountSinceFlush = 0;
-    encodeResponses();
+ if (coreLoop.equals(loop)) {
+ dispatcher.getBackend().flushOutput();
+ if (coreResponses != null) { pendingResponses.add(coreResponses); coreResponses = null; }
+ }
+ encodeResponses();
     flushChannels();
   }
 

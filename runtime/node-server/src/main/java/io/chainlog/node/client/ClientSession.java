@@ -9,7 +9,7 @@ import io.chainlog.transport.security.Credential;
  * @param keyGeneration that of the credential keys before {@code token} was verified
  * @param topicGeneration the generation in which the client resolves its log ids
  */
-record ClientSession(
+public record ClientSession(
     String token,
     Credential credential,
     int keyGeneration,

@@ -1,4 +1,5 @@
 package io.chainlog.node.client;
+import io.chainlog.node.runtime.NodeLoop;
 
 import io.chainlog.client.checkpoint.CheckpointRules;
 import io.chainlog.cluster.ClusterVersion;
@@ -25,23 +26,25 @@ final class RequestDispatcher {
     void sendRefusal(ErrorCode code, String message);
   }
 
-  private final NodeRuntime runtime;
-  private final NodeCore core;
-  private final AdminRelay adminRelay;
+  private final ClientBackend core;
   private final boolean secured;
 
   /** Whether the remaining connections are reserved for clients that have work for this node. */
   private final BooleanSupplier isNearConnectionLimit;
 
-  RequestDispatcher(NodeRuntime runtime, NodeCore core, BooleanSupplier isNearConnectionLimit) {
+  RequestDispatcher(ClientBackend core, boolean secured, BooleanSupplier isNearConnectionLimit) {
     this.isNearConnectionLimit = isNearConnectionLimit;
-    this.runtime = runtime;
+    
     this.core = core;
-    this.adminRelay = new AdminRelay(runtime);
-    this.secured = runtime.config().security().isEnabled();
+    
+    this.secured = secured;
   }
 
-  void dispatchAppend(ClientChannel client, AppendView append) {
+  @Override public ClientBackend getBackend() { return core; }
+
+ @Override public 
+
+ @Override public void dispatchAppend(ClientChannel client, AppendView append) {
     if (isGenerationOutdated(client)) {
       AppendRefusals.refuseAppend(
           client,
@@ -109,18 +112,13 @@ final class RequestDispatcher {
     return null;
   }
 
-  void dispatchRequest(ClientChannel client, Request request) {
+  @Override public void dispatchRequest(ClientChannel client, Request request) {
     if (request instanceof Request.Append(int id, int logId, long previousId, byte[] entry)) {
       dispatchAppend(client, new AppendView().wrapEntry(id, logId, previousId, entry, 0));
     } else if (request instanceof Request.AppendGroup group) {
       dispatchAppend(client, AppendView.wrapGroup(group));
     } else if (request instanceof Request.Admin admin) {
-      adminRelay.relayRequest(
-          admin,
-          client.getSession().credential(),
-          core.listControllerAddresses(),
-          core.getClock().findConfirmedTimeMs(),
-          response -> runtime.coreLoop().execute(() -> client.sendResponse(response)));
+      core.handleAdmin(client, client.getSession(), admin);
     } else if (isGenerationOutdated(client)) {
       client.sendResponse(
           new Response.Refused(
@@ -142,12 +140,12 @@ final class RequestDispatcher {
     }
   }
 
-  /** Runs on a client loop. */
-  void dispatchOpen(long connectionId, ClientChannel client) {
+  @Override public /** Runs on a client loop. */
+void dispatchOpen(long connectionId, ClientChannel client) {
     core.handleClientOpen(connectionId, client);
   }
 
-  void dispatchClose(ClientChannel client) {
+  @Override public void dispatchClose(ClientChannel client) {
     core.handleClientClose(client);
     client.getDroppedAppends().releaseBudget();
   }

@@ -22,6 +22,7 @@ final class RequestHandoff {
 
   private final NodeLoop coreLoop;
   private final RequestDispatcher dispatcher;
+private final boolean runsOnCoreLoop;
   private final Semaphore chunkPermits = new Semaphore(CHUNK_COUNT);
   private final Deque<RequestChunk> freeChunks = new ConcurrentLinkedDeque<>();
   private final Queue<RequestChunk> submittedChunks = new ConcurrentLinkedQueue<>();
@@ -31,8 +32,7 @@ final class RequestHandoff {
   /** Confined to the core loop. */
   private final AppendView appendView = new AppendView();
 
-  RequestHandoff(NodeLoop coreLoop, RequestDispatcher dispatcher) {
-    this.coreLoop = coreLoop;
+  RequestHandoff(NodeLoop coreLoop, RequestDispatcher dispatcher, boolean runsOnCoreLoop) { this.coreLoop = coreLoop; this.runsOnCoreLoop = runsOnCoreLoop;
     this.dispatcher = dispatcher;
   }
 
@@ -51,8 +51,9 @@ final class RequestHandoff {
   /** Queues the open chunk. The core takes it after the next {@link #notifyCore} at the latest. */
   void submitChunk() {
     if (openChunk != null) {
-      submittedChunks.add(openChunk);
-      openChunk = null;
+      RequestChunk chunk = openChunk;
+ openChunk = null;
+ if (runsOnCoreLoop) { coreLoop.runGuarded(() -> dispatchChunk(chunk)); } else { submittedChunks.add(chunk); }
     }
   }
 
@@ -67,17 +68,22 @@ final class RequestHandoff {
   private void dispatchNextChunk() {
     RequestChunk chunk = submittedChunks.poll();
     if (chunk != null) {
-      int byteCount = chunk.getUsedBytes();
-      coreLoop.recordEntries(chunk.dispatchEvents(dispatcher, appendView), byteCount);
-      // The most recently used chunk is the one most likely to be in a CPU cache.
-      freeChunks.addFirst(chunk);
-      chunkPermits.release(countPermits(byteCount));
+      dispatchChunk(chunk);
     }
     dispatchScheduled.set(false);
     notifyCore();
   }
 
-  private void acquirePermits(int permitCount) {
+  private void dispatchChunk(RequestChunk chunk) {
+ int byteCount = chunk.getUsedBytes();
+ int eventCount = chunk.dispatchEvents(dispatcher, appendView);
+ if (!runsOnCoreLoop) { coreLoop.recordEntries(eventCount, byteCount); }
+      // The most recently used chunk is the one most likely to be in a CPU cache.
+      freeChunks.addFirst(chunk);
+      chunkPermits.release(countPermits(byteCount));
+ }
+
+ private void acquirePermits(int permitCount) {
     try {
       boolean acquired = chunkPermits.tryAcquire(permitCount);
       // A stopped core dispatches nothing, so the chunk needs no permit.

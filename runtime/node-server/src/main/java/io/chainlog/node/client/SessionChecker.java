@@ -22,7 +22,7 @@ final class SessionChecker {
 
   private static final long TASK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  private final NodeRuntime runtime;
+  private final ClientPort port;
   private final NodeLoop loop;
 
   /** The key generation in which each connection's token was last verified. */
@@ -30,8 +30,7 @@ final class SessionChecker {
 
   private final ArrayDeque<ClientChannel> uncheckedClients = new ArrayDeque<>();
 
-  SessionChecker(NodeRuntime runtime, NodeLoop loop) {
-    this.runtime = runtime;
+  SessionChecker(ClientPort port, NodeLoop loop) { this.port = port;
     this.loop = loop;
   }
 
@@ -65,7 +64,7 @@ final class SessionChecker {
       return;
     }
     ClientSession session = client.getSession();
-    if (session.topicGeneration() != runtime.topicGeneration().get()) {
+    if (session.topicGeneration() != port.topicGeneration().get()) {
       client.refuseConnection(ErrorCode.UNAVAILABLE, session.formatGenerationChange());
       return;
     }
@@ -74,7 +73,11 @@ final class SessionChecker {
           ErrorCode.OVERLOADED, "too many client ids of this connection have refused appends");
       return;
     }
-    SecurityContext security = runtime.sockets().getSecurity();
+    if (session.token().isEmpty()) {
+// The connection has presented a certificate, or security is off.
+return;
+}
+SecurityContext security = port.sockets().getSecurity();
     int keyGeneration = security.getKeyGeneration();
     try {
       if (keyGeneration != verifiedGeneration) {

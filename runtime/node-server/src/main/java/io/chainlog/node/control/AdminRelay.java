@@ -1,4 +1,5 @@
 package io.chainlog.node.control;
+import io.chainlog.protocol.TopicNames;
 
 import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminJson;
@@ -95,7 +96,7 @@ public final class AdminRelay {
       responder.accept(new Response.Refused(id, ErrorCode.INVALID_ARGUMENT, message, null));
       return;
     }
-    if (!isAllowed(decoded, credential.permissions())) {
+    if (!isAllowed(decoded, credential.permissions()) && !isAllowedToGateway(decoded, credential)) {
       String message = "credential does not allow " + decoded.getClass().getSimpleName();
       responder.accept(new Response.Refused(id, ErrorCode.PERMISSION_DENIED, message, null));
     } else if (pendingCount == MAX_PENDING_REQUESTS) {
@@ -126,7 +127,12 @@ public final class AdminRelay {
     }
   }
 
-  private static boolean isAllowed(AdminRequest request, Permissions permissions) {
+  /** The first consumer group of a cluster needs the topic in which it commits its offsets. */
+ private static boolean isAllowedToGateway(AdminRequest request, Credential credential) {
+ return credential.equals(Credential.GATEWAY) && (request instanceof AdminRequest.GetRevision || (request instanceof AdminRequest.CreateTopic create && create.topic().equals(TopicNames.CHECKPOINTS)));
+ }
+
+ private static boolean isAllowed(AdminRequest request, Permissions permissions) {
     if (permissions.allowsActionOnAllTopics(Action.ADMIN)) {
       return true;
     }
@@ -159,8 +165,7 @@ public final class AdminRelay {
   }
 
   private ControllerLink createLink(String address) {
-    return new ControllerLink(
-        runtime,
+    return new ControllerLink(runtime.sockets(), runtime.instrumentation(),
         runtime.backgroundLoop(),
         address,
         this::handleMessage,

@@ -1,4 +1,6 @@
 package io.chainlog.node.control;
+import io.chainlog.node.runtime.NodeInstrumentation;
+import io.chainlog.transport.Sockets;
 
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.control.ControlCodec;
@@ -15,26 +17,25 @@ import io.netty.channel.EventLoop;
 import java.util.function.Consumer;
 
 /** A connection to one controller. */
-final class ControllerLink extends OutboundLink {
+public final class ControllerLink extends OutboundLink {
   /** Polls repeat, so a backlog of them has no value. */
   private static final long MAX_QUEUED_BYTES = 256 << 10;
 
   /** The buffer grows for a larger frame. */
   private static final int TYPICAL_FRAME_BYTES = 1024;
 
-  private final NodeRuntime runtime;
+  private final NodeInstrumentation instrumentation;
   private final Consumer<ControlMessage> messageHandler;
   private final Runnable disconnectHandler;
   private PollDeltas deltas = new PollDeltas();
 
-  ControllerLink(
-      NodeRuntime runtime,
+  public ControllerLink(Sockets sockets, NodeInstrumentation instrumentation,
       EventLoop loop,
       String address,
       Consumer<ControlMessage> messageHandler,
       Runnable disconnectHandler) {
-    super(runtime.sockets(), loop, loop, HostPort.parseAddress(address));
-    this.runtime = runtime;
+    super(sockets, loop, loop, HostPort.parseAddress(address));
+    this.instrumentation = instrumentation;
     this.messageHandler = messageHandler;
     this.disconnectHandler = disconnectHandler;
   }
@@ -45,7 +46,7 @@ final class ControllerLink extends OutboundLink {
     }
   }
 
-  void sendMessage(ControlMessage message) {
+  public void sendMessage(ControlMessage message) {
     if (getQueuedBytes() < MAX_QUEUED_BYTES) {
       writeMessage(message);
     }
@@ -54,7 +55,7 @@ final class ControllerLink extends OutboundLink {
   @Override
   protected void initializeChannel(Channel channel) {
     channel.pipeline().addLast(new FrameDecoder(ControlCodec.MAX_FRAME_BYTES, this::handleFrame));
-    runtime.instrumentation().initializeChannel(channel, RemoteKind.CONTROLLER);
+    instrumentation.initializeChannel(channel, RemoteKind.CONTROLLER);
   }
 
   @Override

@@ -33,8 +33,7 @@ public final class PollSender {
 
   private ControllerLink createLink(String address) {
     NodeLoop coreLoop = runtime.coreLoop();
-    return new ControllerLink(
-        runtime,
+    return new ControllerLink(runtime.sockets(), runtime.instrumentation(),
         coreLoop.getEventLoop(),
         address,
         message -> {

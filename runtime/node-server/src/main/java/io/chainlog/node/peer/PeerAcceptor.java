@@ -1,4 +1,7 @@
 package io.chainlog.node.peer;
+import io.chainlog.transport.security.CertificateRole;
+import io.chainlog.transport.security.CredentialVerdict;
+import io.netty.channel.WriteBufferWaterMark;
 
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
@@ -37,6 +40,7 @@ public final class PeerAcceptor {
   private static final long COPY_PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MIN_READ_BYTES = 32 << 10;
   private static final int MAX_READ_BYTES = 512 << 10;
+private static final int MAX_UNSENT_VERDICT_BYTES = 16 << 20;
 
   /** Initialized on first use, so that no holder starts with {@code liveness-connections=false}. */
   private static final class ProcessHolders {
@@ -71,14 +75,15 @@ public final class PeerAcceptor {
     this.copyProgressHandler = copyProgressHandler;
   }
 
-  public void startListening() throws IOException {
+  /** {@code clientInitializer} takes over the connections that speak the client protocol. */
+public void startListening(Consumer<Channel> clientInitializer) throws IOException {
     runtime
         .sockets()
         .listenForMembers(
-            runtime.config().peerAddress(), runtime.backgroundLoop(), this::initializeChannel);
+            runtime.config().peerAddress(), runtime.backgroundLoop(), channel -> initializeChannel(channel, clientInitializer));
   }
 
-  private void initializeChannel(Channel channel) {
+  private void initializeChannel(Channel channel, Consumer<Channel> clientInitializer) {
     channel
         .config()
         .setRecvByteBufAllocator(
@@ -92,7 +97,15 @@ public final class PeerAcceptor {
                 },
                 HANDSHAKE_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS);
-    channel
+    channel.pipeline().addLast(new ProtocolSelector(_ -> awaitHandshake(channel, timeout), _ -> {
+ timeout.cancel(false);
+ clientInitializer.accept(channel);
+ }));
+ runtime.instrumentation().initializeChannel(channel, RemoteKind.NODE);
+ }
+
+ private void awaitHandshake(Channel channel, Future<?> timeout) {
+ channel
         .pipeline()
         .addLast(
             new FrameDecoder(
@@ -101,9 +114,7 @@ public final class PeerAcceptor {
                   if (!timeout.cancel(false)) {
                     throw new MalformedDataException("frame precedes the reply to the handshake");
                   }
-                  handleHandshake(channel, input, frameBytes);
-                }));
-    runtime.instrumentation().initializeChannel(channel, RemoteKind.NODE);
+                  handleHandshake(channel, input, frameBytes); }));
   }
 
   private void handleHandshake(Channel channel, ByteBuf input, int frameBytes) {
@@ -121,7 +132,11 @@ public final class PeerAcceptor {
           channel, "clusterId=%d differs from %d".formatted(handshake.clusterId(), clusterId));
     } else if (!handshake.receiver().equals(runtime.identity())) {
       refuseConnection(channel, "the process at this address is not " + handshake.receiver());
-    } else if (LivenessLink.PURPOSES.contains(handshake.purpose())) {
+    } else if (handshake.purpose() == Purpose.CREDENTIALS) {
+ answerCredentialQuestions(channel);
+ } else if (CertificateRole.getRemoteRole(channel) == CertificateRole.GATEWAY) {
+ refuseConnection(channel, "a gateway's certificate does not allow purpose=" + handshake.purpose());
+ } else if (LivenessLink.PURPOSES.contains(handshake.purpose())) {
       holdConnection(channel, LivenessLink.PURPOSES.indexOf(handshake.purpose()));
     } else if (handshake.purpose() == Purpose.COPY) {
       Sockets.moveChannel(
@@ -146,7 +161,17 @@ public final class PeerAcceptor {
     }
   }
 
-  private void observeCopyProgress(Channel channel, NodeIdentity sender) {
+  private void answerCredentialQuestions(Channel channel) {
+ channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_VERDICT_BYTES, MAX_UNSENT_VERDICT_BYTES));
+ channel.pipeline().get(FrameDecoder.class).replaceHandler(CredentialVerdict.MAX_FRAME_BYTES, (input, frameBytes) -> {
+ if (!channel.isWritable()) { throw new MalformedDataException("the gateway does not read its verdicts"); }
+ var verdict = CredentialVerdict.answerQuestion(input, frameBytes, runtime.sockets().getSecurity());
+ var _ = channel.writeAndFlush(verdict.encodeVerdict(channel.alloc().buffer(/* initialCapacity= */ 32)));
+ });
+ var _ = sendReply(channel, "");
+ }
+
+ private void observeCopyProgress(Channel channel, NodeIdentity sender) {
     var lastReportNanos = new AtomicLong(System.nanoTime());
     channel
         .pipeline()

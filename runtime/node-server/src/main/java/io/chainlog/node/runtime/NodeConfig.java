@@ -1,4 +1,5 @@
 package io.chainlog.node.runtime;
+import io.chainlog.cluster.NodeIdentity;
 
 import io.chainlog.kafka.KafkaConfig;
 import io.chainlog.linux.DescriptorTable;
@@ -60,13 +61,10 @@ public record NodeConfig(
 
   private static final Duration MAX_ROUND_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_CLIENT_THREAD_COUNT = 64;
-  private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+  
 
   public NodeConfig {
-    if (!NODE_ID.matcher(nodeId).matches()) {
-      throw new IllegalArgumentException(
-          "node id must match " + NODE_ID + ", got '" + nodeId + "'");
-    }
+    NodeIdentity.checkId("node", nodeId);
     if (controllerAddresses.isEmpty()) {
       throw new IllegalArgumentException("a node needs at least one controller address");
     }

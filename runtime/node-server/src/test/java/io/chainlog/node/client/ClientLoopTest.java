@@ -1,4 +1,6 @@
 package io.chainlog.node.client;
+import io.chainlog.transport.security.CertificateRole;
+import java.lang.reflect.Proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,20 +51,8 @@ class ClientLoopTest {
   private final TransitBudget transitBudget = new TransitBudget(1);
   private final ClientLoop loop =
       new ClientLoop(
-          new NodeRuntime(
-              null,
-              null,
-              null,
-              null,
-              null,
-              null,
-              nodeLoop,
-              null,
-              null,
-              null,
-              new EventCounts<>(ErrorCode.class)),
-          nodeLoop,
-          null,
+          new ClientPort("node", CertificateRole.MEMBER, null, 0, 0, null, null, null, null, null, null, new EventCounts<>(ErrorCode.class)), nodeLoop,
+ new RequestDispatcher((ClientBackend) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ClientBackend.class}, (_, _, _) -> TestLoops.createLoop()), false, null),
           transitBudget,
           new InputBudget(1),
           new ResponseBudget(nodeUnsentBytes, NODE_LIMIT_BYTES, /* loopCount= */ 1024),

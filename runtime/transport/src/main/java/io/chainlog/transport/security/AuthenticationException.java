@@ -13,7 +13,10 @@ public final class AuthenticationException extends Exception {
     UNKNOWN_KEY,
     NOT_YET_VALID,
     EXPIRED,
-    REVOKED
+    REVOKED,
+
+    /** A gateway got no answer from a node. */
+    UNVERIFIED
   }
 
   private final Reason reason;
@@ -28,7 +31,7 @@ public final class AuthenticationException extends Exception {
     this(reason, message, true);
   }
 
-  private AuthenticationException(Reason reason, String message, boolean isFinal) {
+  AuthenticationException(Reason reason, String message, boolean isFinal) {
     super(message, null, false, false);
     this.reason = reason;
     this.isFinal = isFinal;

@@ -114,6 +114,13 @@ public final class ClusterAuthority {
    */
   public void writeMemberDirectory(Path memberDirectory, List<String> hosts, Duration validity)
       throws IOException {
+    writeDirectory(memberDirectory, CertificateRole.MEMBER, hosts, validity);
+  }
+
+  /** Writes or renews a security directory. That of a gateway gets no credential keys. */
+  public void writeDirectory(
+      Path memberDirectory, CertificateRole role, List<String> hosts, Duration validity)
+      throws IOException {
     if (hosts.isEmpty()) {
       throw new IllegalArgumentException("a member certificate needs at least one host");
     }
@@ -123,7 +130,12 @@ public final class ClusterAuthority {
     X509Certificate authority =
         SecurityFileReader.readCertificates(getCaCertificateFile()).getFirst();
     checkMemberDirectory(memberDirectory, authority);
-    List<String> sharedFiles = listFilesToCopy(memberDirectory);
+    checkRole(memberDirectory, role);
+    boolean isGateway = role == CertificateRole.GATEWAY;
+    List<String> sharedFiles =
+        listFilesToCopy(memberDirectory).stream()
+            .filter(file -> !isGateway || file.equals(SecurityFiles.CA_CERTIFICATE))
+            .toList();
     PrivateKey authorityKey = SecurityFiles.readPrivateKey(directory.resolve(SecurityFiles.CA_KEY));
     try {
       KeyPair keys = generateKeyPair();
@@ -131,7 +143,10 @@ public final class ClusterAuthority {
           new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
       var builder =
           startCertificate(
-                  authority.getSubjectX500Principal(), MEMBER_SUBJECT, keys.getPublic(), validity)
+                  authority.getSubjectX500Principal(),
+                  isGateway ? CertificateRole.GATEWAY_SUBJECT : MEMBER_SUBJECT,
+                  keys.getPublic(),
+                  validity)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -188,6 +203,23 @@ public final class ClusterAuthority {
       throw new IOException(
           memberDirectory
               + " belongs to another authority; give that one, or use an empty directory");
+    }
+  }
+
+  /** A renewal with a forgotten or an extra flag must not give a gateway the credential keys. */
+  private static void checkRole(Path directory, CertificateRole role) throws IOException {
+    boolean hasKeys = DurableFiles.isPresent(directory.resolve(SecurityFiles.CREDENTIAL_KEYS));
+    if (role == CertificateRole.GATEWAY && hasKeys) {
+      throw new IOException(
+          directory + " is a member directory; use another directory for a gateway");
+    }
+    Path certificateFile = directory.resolve(SecurityFiles.MEMBER_CERTIFICATE);
+    if (role == CertificateRole.MEMBER
+        && !hasKeys
+        && DurableFiles.isPresent(certificateFile)
+        && CertificateRole.getRole(SecurityFileReader.readCertificates(certificateFile).getFirst())
+            == CertificateRole.GATEWAY) {
+      throw new IOException(directory + " is a gateway's directory; renew it with --gateway");
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -27,6 +28,13 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
   /** Stands for every client when security is off. */
   public static final Credential UNRESTRICTED =
       new Credential("", Permissions.UNRESTRICTED, Instant.MAX);
+
+  /** Stands for a gateway's certificate. It has no token, and cannot be issued. */
+  public static final Credential GATEWAY =
+      new Credential(
+          "gateway",
+          new Permissions(Set.of(Action.APPEND, Action.READ), List.of("*"), "*"),
+          Instant.MAX);
 
   private static final int MAX_TOKEN_LENGTH = 8192;
 
@@ -68,12 +76,7 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
   /** Checks the signature against each of {@code keys}. The caller checks expiry and revocation. */
   static Credential verifyToken(String token, List<byte[]> keys, CredentialClock.Reading now)
       throws AuthenticationException {
-    if (token.isEmpty()) {
-      throw new AuthenticationException(Reason.MISSING, "this cluster requires a credential");
-    }
-    if (token.length() > MAX_TOKEN_LENGTH) {
-      throw new AuthenticationException("credential is longer than " + MAX_TOKEN_LENGTH);
-    }
+    checkLength(token);
     try {
       SignedJWT jwt = SignedJWT.parse(token);
       for (byte[] key : keys) {
@@ -86,6 +89,26 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
     }
     throw new AuthenticationException(
         Reason.UNKNOWN_KEY, "credential was not issued by this cluster");
+  }
+
+  /** Returns the claims of a token without checking its signature. */
+  static Credential parseUnverifiedToken(String token, CredentialClock.Reading now)
+      throws AuthenticationException {
+    checkLength(token);
+    try {
+      return parseClaims(SignedJWT.parse(token).getJWTClaimsSet(), now);
+    } catch (ParseException | RuntimeException _) {
+      throw new AuthenticationException("credential is malformed");
+    }
+  }
+
+  private static void checkLength(String token) throws AuthenticationException {
+    if (token.isEmpty()) {
+      throw new AuthenticationException(Reason.MISSING, "this cluster requires a credential");
+    }
+    if (token.length() > MAX_TOKEN_LENGTH) {
+      throw new AuthenticationException("credential is longer than " + MAX_TOKEN_LENGTH);
+    }
   }
 
   /** Returns the id in {@code text} if it is a token, which is not verified, else {@code text}. */

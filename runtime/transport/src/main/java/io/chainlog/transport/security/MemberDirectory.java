@@ -1,5 +1,6 @@
 package io.chainlog.transport.security;
 
+import io.chainlog.platform.DurableFiles;
 import io.chainlog.platform.SecurityFileReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,21 +32,28 @@ final class MemberDirectory {
   private final ReloadableValue<List<byte[]>> credentialKeys;
   private final ReloadableValue<Set<String>> revokedIds;
   private final AtomicInteger keyGeneration = new AtomicInteger();
+  private final AtomicInteger revocationGeneration = new AtomicInteger();
   private volatile String memberToken;
   private Instant nextWarningTime = Instant.MIN;
 
-  MemberDirectory(Path directory, @Nullable String advertisedHost, CredentialClock clock)
+  MemberDirectory(
+      Path directory, CertificateRole role, @Nullable String advertisedHost, CredentialClock clock)
       throws IOException {
     authorityFile = directory.resolve(SecurityFiles.CA_CERTIFICATE);
     tls =
         new ReloadableValue<>(
-            () -> new TlsMaterial(directory, advertisedHost, clock),
+            () -> new TlsMaterial(directory, role, advertisedHost, clock),
             authorityFile,
             directory.resolve(SecurityFiles.MEMBER_CERTIFICATE),
             directory.resolve(SecurityFiles.MEMBER_KEY));
     Path keyFile = directory.resolve(SecurityFiles.CREDENTIAL_KEYS);
     credentialKeys =
-        new ReloadableValue<>(() -> SecurityFiles.readCredentialKeys(keyFile), keyFile);
+        new ReloadableValue<>(
+            () ->
+                role == CertificateRole.GATEWAY
+                    ? checkNoKeys(keyFile)
+                    : SecurityFiles.readCredentialKeys(keyFile),
+            keyFile);
     revocationFile = directory.resolve(SecurityFiles.REVOKED_CREDENTIALS);
     revokedIds =
         new ReloadableValue<>(() -> SecurityFiles.readRevokedIds(revocationFile), revocationFile);
@@ -64,6 +72,10 @@ final class MemberDirectory {
     return keyGeneration.get();
   }
 
+  int getRevocationGeneration() {
+    return revocationGeneration.get();
+  }
+
   boolean isRevoked(Credential credential) {
     return revokedIds.getValue().contains(SecurityFiles.normalizeId(credential.id()));
   }
@@ -73,7 +85,9 @@ final class MemberDirectory {
   }
 
   synchronized void reloadIfChanged() {
-    revokedIds.reloadIfChanged(this::checkRevocationsPresent);
+    if (revokedIds.reloadIfChanged(this::checkRevocationsPresent)) {
+      revocationGeneration.incrementAndGet();
+    }
     boolean tlsReloaded = tls.reloadIfChanged(_ -> checkSameAuthority());
     boolean keysReloaded = credentialKeys.reloadIfChanged(_ -> checkSameAuthority());
     if (tlsReloaded || keysReloaded) {
@@ -136,7 +150,18 @@ final class MemberDirectory {
     return certificates.stream().map(X509Certificate::getPublicKey).toList();
   }
 
+  private static List<byte[]> checkNoKeys(Path keyFile) throws IOException {
+    if (DurableFiles.isPresent(keyFile)) {
+      throw new IOException(
+          keyFile + " could sign any credential, so a gateway must not have it; remove it");
+    }
+    return List.of();
+  }
+
   private String signMemberToken() {
+    if (getCredentialKeys().isEmpty()) {
+      return "";
+    }
     Instant expiresAt = getTls().certificateChain.getFirst().getNotAfter().toInstant();
     return new Credential(MEMBER_ID_PREFIX + UUID.randomUUID(), Permissions.UNRESTRICTED, expiresAt)
         .signToken(getCredentialKeys().getFirst());

@@ -17,8 +17,11 @@ import javax.net.ssl.X509TrustManager;
 final class MemberTrustManager implements X509TrustManager {
   private final List<X509Certificate> authorities;
   private final CredentialClock clock;
+  private final boolean acceptsGateways;
 
-  MemberTrustManager(List<X509Certificate> authorities, CredentialClock clock) {
+  MemberTrustManager(
+      List<X509Certificate> authorities, CredentialClock clock, boolean acceptsGateways) {
+    this.acceptsGateways = acceptsGateways;
     this.authorities = authorities;
     this.clock = clock;
   }
@@ -32,12 +35,21 @@ final class MemberTrustManager implements X509TrustManager {
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
     clock.checkAtEitherTime(time -> createVerifier(time).checkClientTrusted(chain, authType));
+    checkRole(chain[0]);
   }
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
     clock.checkAtEitherTime(time -> createVerifier(time).checkServerTrusted(chain, authType));
+    checkRole(chain[0]);
+  }
+
+  private void checkRole(X509Certificate certificate) throws CertificateException {
+    if (!acceptsGateways && CertificateRole.getRole(certificate) == CertificateRole.GATEWAY) {
+      throw new CertificateException(
+          "a gateway's certificate is not valid for a node or controller");
+    }
   }
 
   private X509TrustManager createVerifier(Instant time) throws CertificateException {

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -37,11 +38,19 @@ public final class SecurityContext implements AutoCloseable {
   private final CredentialExpiryTracker expiryTracker = new CredentialExpiryTracker();
   private final CredentialClock clock = new CredentialClock();
 
-  private SecurityContext(SecurityConfig config, @Nullable String advertisedHost)
+  /** Null unless this is a gateway's context with security on. */
+  private final @Nullable RemoteCredentials remoteCredentials;
+
+  private SecurityContext(
+      SecurityConfig config, CertificateRole role, @Nullable String advertisedHost)
       throws IOException {
+    remoteCredentials =
+        config.isEnabled() && role == CertificateRole.GATEWAY
+            ? new RemoteCredentials(System::nanoTime)
+            : null;
     this.config = config;
     Path directory = config.directory();
-    member = directory == null ? null : new MemberDirectory(directory, advertisedHost, clock);
+    member = directory == null ? null : new MemberDirectory(directory, role, advertisedHost, clock);
   }
 
   /** Reads the member directory, if there is one, and starts to watch it. */
@@ -55,7 +64,14 @@ public final class SecurityContext implements AutoCloseable {
    */
   public static SecurityContext loadContext(SecurityConfig config, @Nullable String advertisedHost)
       throws IOException {
-    var context = new SecurityContext(config, advertisedHost);
+    return loadContext(config, CertificateRole.MEMBER, advertisedHost);
+  }
+
+  /** Also refuses a directory that was written for another role. */
+  public static SecurityContext loadContext(
+      SecurityConfig config, CertificateRole role, @Nullable String advertisedHost)
+      throws IOException {
+    var context = new SecurityContext(config, role, advertisedHost);
     if (config.isEnabled()) {
       var _ =
           context.reloadExecutor.scheduleWithFixedDelay(
@@ -101,7 +117,16 @@ public final class SecurityContext implements AutoCloseable {
     addTls(channel, current -> current.memberClientTls);
   }
 
-  /** Returns an unrestricted token for this process's own client. A reload may change it. */
+  /** Returns the context of {@link #addMemberClientTls}, or null if security is off. */
+  public @Nullable SslContext findMemberClientTls() {
+    return member == null ? null : member.getTls().memberClientTls;
+  }
+
+  public @Nullable RemoteCredentials findRemoteCredentials() {
+    return remoteCredentials;
+  }
+
+  /** Returns an unrestricted token for a member's own client, else "". A reload may change it. */
   public String getMemberToken() {
     return member == null ? "" : member.getMemberToken();
   }
@@ -111,9 +136,30 @@ public final class SecurityContext implements AutoCloseable {
     return member == null ? null : member.getTls().trustedCertificates;
   }
 
-  /** Changes after the credential keys do. Open connections must then authenticate again. */
+  /**
+   * Changes after the credential keys do. Open connections must then authenticate again. On a
+   * gateway it changes every second: that is a lookup, which keeps the token's verdict current.
+   */
   public int getKeyGeneration() {
+    if (remoteCredentials != null) {
+      return (int) TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
+    }
     return member == null ? 0 : member.getKeyGeneration();
+  }
+
+  /** Changes whenever a valid token may have become invalid, other than by its expiry. */
+  int getVerdictGeneration() {
+    return member == null ? 0 : member.getKeyGeneration() + member.getRevocationGeneration();
+  }
+
+  /**
+   * Must precede the first {@link #authenticateClient} of a connection or request. Only on a
+   * gateway can the result be incomplete, for at most about 2 s.
+   */
+  public CompletableFuture<Boolean> prepareAuthentication(String token) {
+    return remoteCredentials == null
+        ? CompletableFuture.completedFuture(true)
+        : remoteCredentials.requestVerdict(token, clock.readTime());
   }
 
   /** Verifies a client's token, which takes microseconds. */
@@ -123,7 +169,10 @@ public final class SecurityContext implements AutoCloseable {
     }
     Credential credential;
     try {
-      credential = Credential.verifyToken(token, member.getCredentialKeys(), clock.readTime());
+      credential =
+          remoteCredentials != null
+              ? remoteCredentials.getCredential(token, clock.readTime())
+              : Credential.verifyToken(token, member.getCredentialKeys(), clock.readTime());
     } catch (AuthenticationException exception) {
       failures.recordEvent(exception.getReason());
       throw exception;

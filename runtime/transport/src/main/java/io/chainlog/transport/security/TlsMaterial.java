@@ -30,22 +30,38 @@ final class TlsMaterial {
   final PrivateKey privateKey;
   final List<X509Certificate> certificateChain;
   final List<X509Certificate> trustedCertificates;
+
+  /** Rejects gateways. */
   final X509TrustManager trustManager;
+
   final SslContext publicServerTls;
   final SslContext httpServerTls;
+
+  /** Accepts gateways too, so each listener checks the {@link CertificateRole}. */
   final SslContext memberServerTls;
+
   final SslContext memberClientTls;
 
-  TlsMaterial(Path directory, @Nullable String advertisedHost, CredentialClock clock)
+  TlsMaterial(
+      Path directory, CertificateRole role, @Nullable String advertisedHost, CredentialClock clock)
       throws IOException {
     privateKey = SecurityFiles.readPrivateKey(directory.resolve(SecurityFiles.MEMBER_KEY));
     Path certificateFile = directory.resolve(SecurityFiles.MEMBER_CERTIFICATE);
     certificateChain = SecurityFileReader.readCertificates(certificateFile);
     checkCertificate(certificateFile, certificateChain.getFirst(), privateKey, clock);
+    if (CertificateRole.getRole(certificateChain.getFirst()) != role) {
+      throw new IOException(
+          role == CertificateRole.GATEWAY
+              ? certificateFile
+                  + " is a member's certificate; write a gateway's directory with: chainlog certificate create --gateway"
+              : certificateFile
+                  + " is a gateway's certificate, which a node or controller cannot use");
+    }
     trustedCertificates =
         SecurityFileReader.readCertificates(directory.resolve(SecurityFiles.CA_CERTIFICATE));
-    trustManager = new MemberTrustManager(trustedCertificates, clock);
-    var memberTrust = new ReloadingTrustManager(() -> trustManager);
+    trustManager = new MemberTrustManager(trustedCertificates, clock, /* acceptsGateways= */ false);
+    var anyRoleTrust =
+        new MemberTrustManager(trustedCertificates, clock, /* acceptsGateways= */ true);
     SslContextBuilder publicServer =
         SslContextBuilder.forServer(privateKey, certificateChain).protocols(TLS_VERSION, "TLSv1.2");
     publicServerTls = publicServer.build();
@@ -55,15 +71,17 @@ final class TlsMaterial {
     memberServerTls =
         SslContextBuilder.forServer(privateKey, certificateChain)
             .protocols(TLS_VERSION)
-            .trustManager(memberTrust)
+            .trustManager(new ReloadingTrustManager(() -> anyRoleTrust))
             .clientAuth(ClientAuth.REQUIRE)
             .build();
-    // The authority signs members only, so its signature is the proof; host names add nothing.
+    // The authority signs only this cluster, so host names add nothing. Gateways probe each other.
     memberClientTls =
         SslContextBuilder.forClient()
             .protocols(TLS_VERSION)
             .keyManager(privateKey, certificateChain)
-            .trustManager(memberTrust)
+            .trustManager(
+                new ReloadingTrustManager(
+                    () -> role == CertificateRole.GATEWAY ? anyRoleTrust : trustManager))
             .endpointIdentificationAlgorithm(null)
             .build();
     if (advertisedHost != null) {
