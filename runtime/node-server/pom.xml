@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.chainlog</groupId>
-      <artifactId>chainlog-replication</artifactId>
+      <artifactId>chainlog-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -95,9 +95,19 @@ public final class ClientRuntime implements AutoCloseable {
    * are released when the runtime closes.
    */
   public ChainlogClient createIsolatedClient(String clientId, int loopIndex) {
+    return createIsolatedClient(clientId, loopIndex, options);
+  }
+
+  /** Takes the bootstrap addresses, the credential and the timeouts from {@code clientOptions}. */
+  public ChainlogClient createIsolatedClient(
+      String clientId, int loopIndex, ClientOptions clientOptions) {
+    checkCredential(clientOptions.getCredential());
     EventLoop loop = getEventLoop(loopIndex);
     var sslContexts = new SslContextCache(options::getTrustedAuthorities);
-    var group = groups.get(loopIndex).createIsolatedGroup(createEnvironment(loop, sslContexts));
+    var group =
+        groups
+            .get(loopIndex)
+            .createIsolatedGroup(createEnvironment(loop, sslContexts), clientOptions);
     isolatedGroups.put(group, loop);
     return createClient(group, clientId, null, loopIndex, false);
   }

@@ -1,5 +1,4 @@
 package io.chainlog.controllerserver;
-import io.chainlog.transport.security.CertificateRole;
 
 import io.chainlog.cluster.GatewayPoll;
 import io.chainlog.cluster.Poll;
@@ -17,6 +16,7 @@ import io.chainlog.controller.session.PollResponder;
 import io.chainlog.linux.BootClock;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.transport.FrameDecoder;
+import io.chainlog.transport.security.CertificateRole;
 import io.chainlog.transport.security.CredentialClock;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -54,7 +54,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter implements PollC
 
   private volatile @Nullable PollResponder currentResponder;
   private List<ReplicaReport> lastReports = List.of();
-private @Nullable CertificateRole role;
+  private @Nullable CertificateRole role;
 
   private NodeConnection(
       Channel channel,
@@ -120,11 +120,15 @@ private @Nullable CertificateRole role;
 
   private void handleFrame(ByteBuf input, int frameBytes) {
     ControlMessage message = ControlCodec.decodeMessage(input, frameBytes);
- if (role == null) { role = CertificateRole.getRemoteRole(channel); }
- if (role == CertificateRole.GATEWAY && !(message instanceof ControlMessage.GatewayPollRequest)) {
- throw new MalformedDataException("a gateway's certificate does not allow " + message.getClass().getSimpleName());
- }
- switch (deltas.restoreMessage(message)) {
+    if (role == null) {
+      role = CertificateRole.getRemoteRole(channel);
+    }
+    if (role == CertificateRole.GATEWAY
+        && !(message instanceof ControlMessage.GatewayPollRequest)) {
+      throw new MalformedDataException(
+          "a gateway's certificate does not allow " + message.getClass().getSimpleName());
+    }
+    switch (deltas.restoreMessage(message)) {
       case ControlMessage.PollRequest request -> handlePoll(request.poll());
       case ControlMessage.GatewayPollRequest(GatewayPoll poll) -> handleGatewayPoll(poll);
       case ControlMessage.AdminRequest(long correlationId, String json, String credentialId) ->
@@ -146,7 +150,7 @@ private @Nullable CertificateRole role;
   }
 
   private void handleGatewayPoll(GatewayPoll poll) {
-poll.gateway().checkValues();
+    poll.gateway().checkValues();
     if (queuedGatewayPoll.getAndSet(poll) == null) {
       batcher.addDelivery(
           () ->

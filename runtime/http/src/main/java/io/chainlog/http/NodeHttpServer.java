@@ -8,7 +8,6 @@ import io.chainlog.http.monitoring.ProcessProbe;
 import io.chainlog.http.monitoring.StatusEndpoints;
 import io.chainlog.http.server.HttpListener;
 import io.chainlog.http.server.Route;
-import io.chainlog.transport.HostPort;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.security.SecurityContext;
 import java.io.IOException;
@@ -25,7 +24,6 @@ public final class NodeHttpServer implements AutoCloseable {
     this.gateway = gateway;
   }
 
-  
   public static NodeHttpServer startServer(
       ListenAddress address,
       ClientGateway.Network network,

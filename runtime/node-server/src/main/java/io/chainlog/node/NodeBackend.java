@@ -1,4 +1,5 @@
 package io.chainlog.node;
+
 import io.chainlog.node.client.ClientBackend;
 import io.chainlog.node.client.ClientSession;
 import io.chainlog.node.control.AdminRelay;
@@ -22,20 +23,43 @@ final class NodeBackend implements ClientBackend {
     this.adminRelay = new AdminRelay(runtime);
   }
 
-  @Override public NodeLoop getCoreLoop() { return coreLoop; }
+  @Override
+  public NodeLoop getCoreLoop() {
+    return coreLoop;
+  }
 
-  @Override public ChainTable getTable() { return core.getTable(); }
+  @Override
+  public ChainTable getTable() {
+    return core.getTable();
+  }
 
-  @Override public void handleClientOpen(long connectionId, ClientConnection client) { core.handleClientOpen(connectionId, client); }
+  @Override
+  public void handleClientOpen(long connectionId, ClientConnection client) {
+    core.handleClientOpen(connectionId, client);
+  }
 
-  @Override public void handleAppend(ClientConnection client, AppendView append) { core.handleAppend(client, append); }
+  @Override
+  public void handleAppend(ClientConnection client, AppendView append) {
+    core.handleAppend(client, append);
+  }
 
-  @Override public void handleRequest(ClientConnection client, Request request) { core.handleRequest(client, request); }
+  @Override
+  public void handleRequest(ClientConnection client, Request request) {
+    core.handleRequest(client, request);
+  }
 
-  @Override public void handleAdmin(ClientConnection client, ClientSession session, Request.Admin request) {
-    adminRelay.relayRequest(request, session.credential(), core.listControllerAddresses(), core.getClock().findConfirmedTimeMs(),
+  @Override
+  public void handleAdmin(ClientConnection client, ClientSession session, Request.Admin request) {
+    adminRelay.relayRequest(
+        request,
+        session.credential(),
+        core.listControllerAddresses(),
+        core.getClock().findConfirmedTimeMs(),
         response -> coreLoop.execute(() -> client.sendResponse(response)));
   }
 
-  @Override public void handleClientClose(ClientConnection client) { core.handleClientClose(client); }
+  @Override
+  public void handleClientClose(ClientConnection client) {
+    core.handleClientClose(client);
+  }
 }

@@ -1,6 +1,4 @@
 package io.chainlog.node;
-import io.chainlog.node.client.ClientPort;
-import io.chainlog.node.control.RelayRoutes;
 
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
@@ -9,7 +7,9 @@ import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.node.client.ClientDrainer;
 import io.chainlog.node.client.ClientListener;
+import io.chainlog.node.client.ClientPort;
 import io.chainlog.node.control.PollSender;
+import io.chainlog.node.control.RelayRoutes;
 import io.chainlog.node.control.ShutdownFile;
 import io.chainlog.node.peer.PeerAcceptor;
 import io.chainlog.node.peer.PeerSender;
@@ -35,7 +35,7 @@ final class NodeDriver implements NodeEnvironment {
   private final ClientListener clientListener;
   private final ClientDelayProbe delayProbe;
   private final CredentialClock credentialClock;
-private final RelayRoutes relayRoutes;
+  private final RelayRoutes relayRoutes;
 
   NodeDriver(
       NodeRuntime runtime,
@@ -63,10 +63,10 @@ private final RelayRoutes relayRoutes;
         new NodeCore(
             descriptor, config.controllerAddresses(), store, catalogFile, runtime.coreLoop(), this);
     relayRoutes = RelayRoutes.createForNode(descriptor, runtime.sockets().getSecurity());
-peerSender = new PeerSender(runtime, core::handlePeerDisconnect);
+    peerSender = new PeerSender(runtime, core::handlePeerDisconnect);
     pollSender = new PollSender(runtime, this::handlePollReply, core::handleControllerDisconnect);
     var backend = new NodeBackend(runtime, core);
-clientListener = new ClientListener(ClientPort.createPort(runtime), clientLoops, _ -> backend);
+    clientListener = new ClientListener(ClientPort.createPort(runtime), clientLoops, _ -> backend);
     delayProbe = new ClientDelayProbe(runtime.coreLoop(), clientLoops, core.getDelays());
   }
 
@@ -75,7 +75,7 @@ clientListener = new ClientListener(ClientPort.createPort(runtime), clientLoops,
     runtime.coreLoop().execute(core::startNode);
     runtime.coreLoop().execute(delayProbe::probeNextLoop);
     clientListener.startListening();
-new PeerAcceptor(
+    new PeerAcceptor(
             runtime,
             this::handlePeerMessage,
             core::handlePeerDisconnect,
@@ -94,9 +94,11 @@ new PeerAcceptor(
     return runtime.config().copyDeadline().toNanos();
   }
 
-  RelayRoutes getRelayRoutes() { return relayRoutes; }
+  RelayRoutes getRelayRoutes() {
+    return relayRoutes;
+  }
 
-NodeCore getCore() {
+  NodeCore getCore() {
     return core;
   }
 
@@ -166,7 +168,7 @@ NodeCore getCore() {
 
   private void handlePollReply(String controllerAddress, PollReply reply) {
     core.handlePollReply(controllerAddress, reply);
-relayRoutes.applyTable(core.getTable());
+    relayRoutes.applyTable(core.getTable());
     runtime.topicGeneration().set(core.getTable().getTopicGeneration());
     runtime.clusterId().set(core.getClusterId());
     core.getClock().findConfirmedTimeMs().ifPresent(credentialClock::recordClusterTime);

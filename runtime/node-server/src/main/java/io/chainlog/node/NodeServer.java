@@ -5,18 +5,18 @@ import io.chainlog.http.NodeHttpServer;
 import io.chainlog.http.api.ClientGateway;
 import io.chainlog.http.monitoring.MetricSet;
 import io.chainlog.kafka.KafkaConfig;
-import io.chainlog.kafka.KafkaGateway;
 import io.chainlog.linux.BatchScheduling;
 import io.chainlog.node.checkpoint.CheckpointCompactor;
 import io.chainlog.node.checkpoint.ReaderLagMetrics;
+import io.chainlog.node.client.ClientPort;
 import io.chainlog.node.control.DiskCatalogFile;
 import io.chainlog.node.control.ShutdownFile;
 import io.chainlog.node.runtime.NodeConfig;
 import io.chainlog.node.runtime.NodeInstrumentation;
 import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.node.runtime.NodeRuntime;
+import io.chainlog.node.runtime.ServerResources;
 import io.chainlog.platform.DirectoryLock;
-import io.chainlog.platform.EventLoops;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.engine.SharedFileStore;
@@ -29,12 +29,10 @@ import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -47,7 +45,7 @@ public final class NodeServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
 
   /** Longer than the core's own timeout for a handover. */
-  private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(10);
 
   // A longer pacing interval saves CPU and adds latency, and an append passes a core loop five
   // times. See journal/cpu-per-append.md.
@@ -57,18 +55,13 @@ public final class NodeServer implements AutoCloseable {
   private final NodeLoop coreLoop;
   private final NodeDriver driver;
 
-  /** Completes when all resources are closed: exceptionally after a failure. */
-  private final CompletableFuture<Boolean> termination;
+  private final ServerResources resources;
 
-  private NodeServer(NodeLoop coreLoop, NodeDriver driver, Deque<AutoCloseable> resources) {
+  private NodeServer(NodeLoop coreLoop, NodeDriver driver, ServerResources resources) {
     this.coreLoop = coreLoop;
     this.driver = driver;
-    this.termination =
-        coreLoop
-            .getStopRequest()
-            .whenCompleteAsync(
-                (_, _) -> closeResources(resources),
-                task -> Thread.ofPlatform().name("node-stop").daemon().start(task));
+    this.resources = resources;
+    resources.closeAfterStopRequest();
   }
 
   /** Recovers the data directory, binds the ports, and starts to poll the controllers. */
@@ -78,31 +71,18 @@ public final class NodeServer implements AutoCloseable {
 
   public static NodeServer startServer(NodeConfig config, NodeInstrumentation instrumentation)
       throws IOException {
-    var resources = new ArrayDeque<AutoCloseable>();
+    var resources = new ServerResources();
     try {
       return assembleServer(config, instrumentation, resources);
     } catch (IOException | RuntimeException exception) {
-      closeResources(resources);
+      resources.closeResources();
       throw exception;
     }
   }
 
-  /**
-   * Blocks until the node has stopped.
-   *
-   * @throws IOException with the reason, if a failure stopped it; the process must then exit
-   */
+  /** See {@link ServerResources#awaitTermination}. */
   public void awaitTermination() throws IOException, InterruptedException {
-    try {
-      termination.get();
-    } catch (ExecutionException exception) {
-      Throwable cause = exception.getCause();
-      if (cause instanceof IOException failure) {
-        throw failure;
-      }
-      LOGGER.error("The node stopped after an internal error", cause);
-      throw new IOException("internal error: " + cause, exception);
-    }
+    resources.awaitTermination();
   }
 
   /** Tells the controllers whether the process runs its warm-up. */
@@ -116,36 +96,28 @@ public final class NodeServer implements AutoCloseable {
     driver.getClientDrainer().announceStop();
     var handover = new CompletableFuture<Boolean>();
     coreLoop.execute(() -> driver.getCore().beginShutdown(() -> handover.complete(true)));
-    awaitCompletion(CompletableFuture.anyOf(handover, termination));
+    resources.awaitEvent(handover, HANDOVER_TIMEOUT);
     driver.getClientDrainer().closeConnections();
-    coreLoop.stopNode();
-    awaitCompletion(termination);
+    resources.stopServer();
   }
 
-  private static void awaitCompletion(CompletableFuture<?> future) {
-    future
-        .handle((_, _) -> true)
-        .completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .join();
-  }
-
-  /** Pushes each resource as it opens it, so that they close in the opposite order. */
+  /** Adds each resource as it opens it, so that they close in the opposite order. */
   private static NodeServer assembleServer(
-      NodeConfig config, NodeInstrumentation instrumentation, Deque<AutoCloseable> resources)
+      NodeConfig config, NodeInstrumentation instrumentation, ServerResources resources)
       throws IOException {
     var random = new SecureRandom();
     SecurityContext security =
         SecurityContext.loadContext(config.security(), config.clientAddress().advertised().host());
-    resources.push(security);
+    resources.addResource(security);
     DiskDirectory directory =
         DiskDirectory.openDirectory(
             config.dataDirectory(), /* fillsZeros= */ !config.oversubscribed());
-    resources.push(directory);
-    var stopRequest = new CompletableFuture<Boolean>();
+    resources.addResource(directory);
+    CompletableFuture<Boolean> stopRequest = resources.getStopRequest();
     var coreLoop = new NodeLoop("core", CORE_INTERVAL_NANOS, stopRequest);
 
     var storageExecutor = new ThreadedExecutor(coreLoop);
-    resources.push(storageExecutor);
+    resources.addResource(storageExecutor);
     NodeStore store =
         SharedFileStore.openStore(
             config.nodeId(),
@@ -155,20 +127,18 @@ public final class NodeServer implements AutoCloseable {
             instrumentation.getStorageOptions(),
             random);
 
-    EventLoopGroup backgroundGroup = EventLoops.createGroup("background", 2);
-    resources.push(() -> backgroundGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());
+    EventLoopGroup backgroundGroup = resources.createGroup("background", 2);
     List<NodeLoop> clientLoops =
         IntStream.range(0, config.clientThreadCount())
             .mapToObj(index -> new NodeLoop("client-" + index, CLIENT_INTERVAL_NANOS, stopRequest))
             .toList();
-    clientLoops.forEach(resources::push);
+    clientLoops.forEach(resources::addResource);
     if (config.oversubscribed()) {
       coreLoop.execute(BatchScheduling::requestBatchPolicy);
       coreLoop.setOversubscribed();
       clientLoops.forEach(NodeLoop::setOversubscribed);
     }
-    EventLoopGroup handshakeGroup = EventLoops.createGroup("handshake", config.clientThreadCount());
-    resources.push(() -> handshakeGroup.shutdownGracefully(0, 1, TimeUnit.SECONDS).await());
+    EventLoopGroup handshakeGroup = resources.createGroup("handshake", config.clientThreadCount());
     var runtime =
         new NodeRuntime(
             config,
@@ -183,7 +153,7 @@ public final class NodeServer implements AutoCloseable {
             handshakeGroup,
             new EventCounts<>(ErrorCode.class));
     var catalogFile = new DiskCatalogFile(config.dataDirectory());
-    resources.push(catalogFile);
+    resources.addResource(catalogFile);
     var driver =
         new NodeDriver(
             runtime,
@@ -192,19 +162,18 @@ public final class NodeServer implements AutoCloseable {
             clientLoops,
             DirectoryLock.readFingerprint(config.dataDirectory()));
     // This runs after the core thread has ended. After a failure, its state proves nothing.
-    resources.push(
+    resources.addResource(
         () -> {
           if (!stopRequest.isCompletedExceptionally()) {
             ShutdownFile.writeRecord(
                 config.dataDirectory(), driver.getCore().createShutdownRecord());
           }
         });
-    resources.push(coreLoop);
+    resources.addResource(coreLoop);
     int replicaCount = store.getLogs().size();
     var checkpointGateway =
-        new ClientGateway(
-            driver.getRelayRoutes(), security, runtime.clusterId()::get);
-    resources.push(checkpointGateway);
+        new ClientGateway(driver.getRelayRoutes(), security, runtime.clusterId()::get);
+    resources.addResource(checkpointGateway);
     var compactor =
         new CheckpointCompactor(
             checkpointGateway::getClient,
@@ -214,20 +183,14 @@ public final class NodeServer implements AutoCloseable {
     var metricSources = new ArrayList<Consumer<MetricSet>>(List.of(compactor::addMetrics));
     KafkaConfig kafka = config.kafka();
     if (kafka != null) {
-      var clients =
-          new ClientGateway(
-              driver.getRelayRoutes(), security, runtime.clusterId()::get);
-      resources.push(clients);
-      var gateway =
-          new KafkaGateway(
-              kafka, clients::getClient, new KafkaViewCache(runtime, driver.getCore())::getView);
-      resources.push(gateway);
       metricSources.add(
-          metrics -> {
-            gateway.getMetrics().visitGauges(metrics::addGauge);
-            gateway.getMetrics().visitCounters(metrics::addCounter);
-          });
-      gateway.startListening(security, config.computeConnectionLimits().kafkaLimit());
+          KafkaService.startService(
+              kafka,
+              config.computeConnectionLimits(),
+              ClientPort.createPort(runtime),
+              driver.getRelayRoutes(),
+              KafkaViewCache.createForNode(runtime, driver.getCore()),
+              resources));
     }
     ListenAddress httpAddress = config.httpAddress();
     if (httpAddress != null) {
@@ -239,15 +202,12 @@ public final class NodeServer implements AutoCloseable {
               runtime.refusals(),
               new ReaderLagMetrics(checkpointGateway::getClient),
               List.copyOf(metricSources));
-      resources.push(
+      resources.addResource(
           NodeHttpServer.startServer(
-              httpAddress, driver.getRelayRoutes(),
-              security,
-              runtime.clusterId()::get,
-              probe));
+              httpAddress, driver.getRelayRoutes(), security, runtime.clusterId()::get, probe));
     }
 
-    resources.push(compactor);
+    resources.addResource(compactor);
     compactor.startCompactor();
     driver.startDriver();
     coreLoop.startLoop(driver::flushOutput);
@@ -258,15 +218,5 @@ public final class NodeServer implements AutoCloseable {
         config.peerAddress().advertised(),
         replicaCount);
     return new NodeServer(coreLoop, driver, resources);
-  }
-
-  private static void closeResources(Deque<AutoCloseable> resources) {
-    for (AutoCloseable resource : resources) {
-      try {
-        resource.close();
-      } catch (Exception exception) {
-        LOGGER.warn("Cannot close {}", resource, exception);
-      }
-    }
   }
 }

@@ -5,40 +5,15 @@ import static io.chainlog.server.CommonSettings.ID;
 import static io.chainlog.server.CommonSettings.INSECURE;
 import static io.chainlog.server.CommonSettings.SECURITY_DIRECTORY;
 
-import io.chainlog.kafka.KafkaConfig;
 import io.chainlog.node.runtime.NodeConfig;
-import io.chainlog.protocol.EntryFormat;
 import io.chainlog.replication.node.NodeEnvironment;
-import io.chainlog.transport.HostPort;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.security.SecurityConfig;
 import java.util.List;
-import java.util.Optional;
 
 /** The configuration keys of a node. */
 public final class NodeSettings {
-  private static final HostPort DEFAULT_CLIENT_ADDRESS = new HostPort("127.0.0.1", 7400);
-  private static final HostPort DEFAULT_PEER_ADDRESS = new HostPort("127.0.0.1", 7401);
 
-  private static final Setting CONTROLLERS =
-      new Setting("controllers", "HOST:PORT,...", "Poll addresses of the controllers. Required.");
-  private static final Setting CLIENT_ADDRESS =
-      new Setting(
-          "client-address",
-          "HOST:PORT",
-          "Bind address for clients. Default: " + DEFAULT_CLIENT_ADDRESS);
-  private static final Setting PEER_ADDRESS =
-      new Setting(
-          "peer-address",
-          "HOST:PORT",
-          "Bind address for other nodes. Default: " + DEFAULT_PEER_ADDRESS);
-  private static final Setting HTTP_ADDRESS =
-      new Setting(
-          "http-address", "HOST:PORT", "Bind address of the HTTP API and metrics. Default: off");
-  private static final Setting ADVERTISED_CLIENT_ADDRESS =
-      describeAdvertisedAddress(CLIENT_ADDRESS);
-  private static final Setting ADVERTISED_PEER_ADDRESS = describeAdvertisedAddress(PEER_ADDRESS);
-  private static final Setting ADVERTISED_HTTP_ADDRESS = describeAdvertisedAddress(HTTP_ADDRESS);
   private static final Setting HOST =
       new Setting(
           "host",
@@ -46,25 +21,6 @@ public final class NodeSettings {
           "Machine label, distinct in a chain if possible. Default: the peer host");
   private static final Setting RACK =
       new Setting("rack", "LABEL", "Rack label. A chain's members get distinct ones if possible.");
-  private static final Setting MAX_PAYLOAD =
-      new Setting("max-payload", "SIZE", "Largest payload, up to 8MiB. Default: 1MiB");
-  private static final Setting CLIENT_THREADS =
-      new Setting(
-          "client-threads", "COUNT", "Event loops for client sockets. Default: by processor count");
-
-  private static final Setting KAFKA_ADDRESS =
-      new Setting("kafka-address", "HOST:PORT", "Bind address for Kafka clients. Default: off");
-  private static final Setting ADVERTISED_KAFKA_ADDRESS = describeAdvertisedAddress(KAFKA_ADDRESS);
-  private static final Setting KAFKA_ALLOW_NON_IDEMPOTENT =
-      new Setting(
-          "kafka-allow-non-idempotent",
-          "",
-          "Accept Kafka producers whose retries can duplicate or reorder records.");
-  private static final Setting KAFKA_ALLOW_ANY_PARTITION =
-      new Setting(
-          "kafka-allow-any-partition",
-          "",
-          "Accept a keyed Kafka record in a partition other than its key's.");
 
   private static final Setting FAILURE_TIMEOUT =
       new Setting(
@@ -101,25 +57,25 @@ public final class NodeSettings {
         List.of(
             ID,
             DATA_DIRECTORY,
-            CONTROLLERS,
-            CLIENT_ADDRESS,
-            PEER_ADDRESS,
-            HTTP_ADDRESS,
-            ADVERTISED_CLIENT_ADDRESS,
-            ADVERTISED_PEER_ADDRESS,
-            ADVERTISED_HTTP_ADDRESS,
+            ListenerSettings.CONTROLLERS,
+            ListenerSettings.CLIENT_ADDRESS,
+            ListenerSettings.PEER_ADDRESS,
+            ListenerSettings.HTTP_ADDRESS,
+            ListenerSettings.ADVERTISED_CLIENT_ADDRESS,
+            ListenerSettings.ADVERTISED_PEER_ADDRESS,
+            ListenerSettings.ADVERTISED_HTTP_ADDRESS,
             HOST,
             RACK,
             CommonSettings.SITE,
             SECURITY_DIRECTORY,
             INSECURE,
             CommonSettings.SKIP_WARM_UP,
-            KAFKA_ADDRESS,
-            ADVERTISED_KAFKA_ADDRESS,
-            KAFKA_ALLOW_NON_IDEMPOTENT,
-            KAFKA_ALLOW_ANY_PARTITION,
-            MAX_PAYLOAD,
-            CLIENT_THREADS,
+            ListenerSettings.KAFKA_ADDRESS,
+            ListenerSettings.ADVERTISED_KAFKA_ADDRESS,
+            ListenerSettings.KAFKA_ALLOW_NON_IDEMPOTENT,
+            ListenerSettings.KAFKA_ALLOW_ANY_PARTITION,
+            ListenerSettings.MAX_PAYLOAD,
+            ListenerSettings.CLIENT_THREADS,
             FAILURE_TIMEOUT,
             OVERSUBSCRIBED,
             LIVENESS_CONNECTIONS,
@@ -130,32 +86,21 @@ public final class NodeSettings {
 
   public static NodeConfig createConfig(Settings settings) {
     SecurityConfig security = CommonSettings.createSecurityConfig(settings);
-    var addresses = new AddressReader(settings, security);
-    ListenAddress peerAddress =
-        addresses.readAddress(PEER_ADDRESS, ADVERTISED_PEER_ADDRESS, DEFAULT_PEER_ADDRESS);
+    var listeners = new ListenerSettings(settings, security);
+    ListenAddress peerAddress = listeners.readPeerAddress();
     return new NodeConfig(
         settings.getValue(ID, text -> text),
         settings.getValue(DATA_DIRECTORY, DataDirectories::parsePath),
-        settings.getValue(
-            CONTROLLERS, Settings.createListParser(text -> HostPort.parseAddress(text).toString())),
-        addresses.readAddress(CLIENT_ADDRESS, ADVERTISED_CLIENT_ADDRESS, DEFAULT_CLIENT_ADDRESS),
+        listeners.readControllerAddresses(),
+        listeners.readClientAddress(),
         peerAddress,
-        settings
-            .findValue(HTTP_ADDRESS, HostPort::parseAddress)
-            .map(bind -> addresses.readAddress(HTTP_ADDRESS, ADVERTISED_HTTP_ADDRESS, bind))
-            .orElse(null),
+        listeners.readHttpAddress(),
         settings.findValue(HOST, text -> text).orElse(peerAddress.advertised().host()),
         settings.findValue(RACK, text -> text).orElse(""),
         CommonSettings.readSite(settings),
         security,
-        settings
-            .findValue(MAX_PAYLOAD, NodeSettings::parsePayloadLimit)
-            .orElse(NodeConfig.DEFAULT_MAX_PAYLOAD_BYTES),
-        settings
-            .findValue(
-                CLIENT_THREADS,
-                text -> NodeConfig.checkClientThreadCount(Settings.parseInteger(text)))
-            .orElseGet(NodeConfig::getDefaultClientThreadCount),
+        listeners.readMaxPayloadBytes(),
+        listeners.readClientThreadCount().orElseGet(NodeConfig::getDefaultClientThreadCount),
         settings
             .findValue(
                 COPY_DEADLINE, text -> NodeConfig.checkCopyDeadline(Units.parseDuration(text)))
@@ -170,52 +115,6 @@ public final class NodeSettings {
             .orElse(NodeConfig.DEFAULT_FAILURE_TIMEOUT),
         settings.isEnabled(OVERSUBSCRIBED),
         settings.findValue(LIVENESS_CONNECTIONS, Settings::parseBoolean).orElse(true),
-        settings
-            .findValue(KAFKA_ADDRESS, HostPort::parseAddress)
-            .map(bind -> addresses.readAddress(KAFKA_ADDRESS, ADVERTISED_KAFKA_ADDRESS, bind))
-            .map(
-                address ->
-                    new KafkaConfig(
-                        address,
-                        settings.isEnabled(KAFKA_ALLOW_NON_IDEMPOTENT),
-                        settings.isEnabled(KAFKA_ALLOW_ANY_PARTITION)))
-            .orElse(null));
-  }
-
-  private static Setting describeAdvertisedAddress(Setting bindSetting) {
-    return new Setting(
-        "advertised-" + bindSetting.key(),
-        "HOST:PORT",
-        "Where others reach " + bindSetting.key() + ". Default: the bind address");
-  }
-
-  private static int parsePayloadLimit(String text) {
-    long bytes = Units.parseBytes(text);
-    if (bytes < 1 || bytes > EntryFormat.MAX_PAYLOAD_BYTES) {
-      throw new IllegalArgumentException(
-          "expected 1 to " + EntryFormat.MAX_PAYLOAD_BYTES + " bytes");
-    }
-    return (int) bytes;
-  }
-
-  /** Validates addresses inside the parsers, so that each error names the key that caused it. */
-  private record AddressReader(Settings settings, SecurityConfig security) {
-    ListenAddress readAddress(
-        Setting bindSetting, Setting advertisedSetting, HostPort defaultBind) {
-      HostPort bind = settings.findValue(bindSetting, HostPort::parseAddress).orElse(defaultBind);
-      Optional<ListenAddress> advertised =
-          settings.findValue(
-              advertisedSetting, text -> new ListenAddress(bind, HostPort.parseAddress(text)));
-      return settings
-          .findValue(
-              bindSetting,
-              _ -> {
-                ListenAddress address = advertised.orElseGet(() -> new ListenAddress(bind, bind));
-                address.checkExposure(security);
-                return address;
-              })
-          .or(() -> advertised)
-          .orElseGet(() -> new ListenAddress(bind, bind));
-    }
+        listeners.readKafkaConfig());
   }
 }

@@ -3,6 +3,7 @@ package io.chainlog.cli;
 import io.chainlog.cli.admin.ArchiveCommand;
 import io.chainlog.cli.admin.ClusterCommand;
 import io.chainlog.cli.admin.ControllerCommand;
+import io.chainlog.cli.admin.GatewayCommand;
 import io.chainlog.cli.admin.LogCommand;
 import io.chainlog.cli.admin.NodeCommand;
 import io.chainlog.cli.admin.SiteCommand;
@@ -110,6 +111,7 @@ public final class Main {
     factories.put("archive", () -> new ArchiveCommand());
     factories.put("log", () -> new LogCommand());
     factories.put("node", () -> new NodeCommand());
+    factories.put("gateway", () -> new GatewayCommand());
     factories.put("site", () -> new SiteCommand());
     factories.put("controller", () -> new ControllerCommand());
     factories.put("certificate", () -> new CertificateCommand());

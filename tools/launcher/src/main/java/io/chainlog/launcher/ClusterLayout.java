@@ -23,8 +23,24 @@ record ClusterLayout(
     int chainLength,
     int basePort,
     int initialNodeCount,
-    List<String> sites) {
+    List<String> sites,
+    Gateways gateways) {
+  /**
+   * Each gateway has four ports. They follow those of the first {@code nodeCount} nodes, which
+   * existed when the gateways were added.
+   */
+  record Gateways(int count, int nodeCount) {
+    int countPorts() {
+      return count * (PORTS_PER_PROCESS + 1);
+    }
+
+    int getPortOffset(int nodeIndex) {
+      return nodeIndex < nodeCount ? 0 : countPorts();
+    }
+  }
+
   static final int PORTS_PER_PROCESS = 3;
+  private static final int MAX_GATEWAY_COUNT = 64;
   private static final int MAX_NODE_COUNT = 1000;
   private static final int MAX_LOG_COUNT = 4096;
 
@@ -34,9 +50,14 @@ record ClusterLayout(
     checkRange("nodes", nodeCount, 1, MAX_NODE_COUNT);
     checkControllerCount(controllerCount);
     checkSites(sites, nodeCount);
+    checkRange("gateways", gateways.count(), 0, MAX_GATEWAY_COUNT);
     checkRange("logs", logCount, 1, MAX_LOG_COUNT);
     checkRange("chain-length", chainLength, 1, nodeCount);
-    checkRange("base-port", basePort, 1, 65536 - countPorts(nodeCount, controllerCount));
+    checkRange(
+        "base-port",
+        basePort,
+        1,
+        65536 - countPorts(nodeCount, controllerCount) - gateways.countPorts());
   }
 
   /** Returns the layout in the options' directory, or a new one if the directory has none. */
@@ -49,15 +70,20 @@ record ClusterLayout(
     int controllerCount = requireNonNullElse(options.controllerCount(), 3);
     checkRange("nodes", nodeCount, 1, MAX_NODE_COUNT);
     checkControllerCount(controllerCount);
+    var gateways = new Gateways(requireNonNullElse(options.gatewayCount(), 0), nodeCount);
+    checkRange("gateways", gateways.count(), 0, MAX_GATEWAY_COUNT);
     return new ClusterLayout(
         nodeCount,
         controllerCount,
         requireNonNullElse(options.logCount(), 4),
         requireNonNullElse(options.chainLength(), Math.min(3, nodeCount)),
         requireNonNullElseGet(
-            options.basePort(), () -> Ports.reserveRange(countPorts(nodeCount, controllerCount))),
+            options.basePort(),
+            () ->
+                Ports.reserveRange(countPorts(nodeCount, controllerCount) + gateways.countPorts())),
         nodeCount,
-        options.sites());
+        options.sites(),
+        gateways);
   }
 
   static boolean isStored(Path directory) {
@@ -80,7 +106,12 @@ record ClusterLayout(
             properties, properties.containsKey("initial-nodes") ? "initial-nodes" : "nodes", file),
         Stream.of(properties.getProperty("sites", "").split(","))
             .filter(site -> !site.isEmpty())
-            .toList());
+            .toList(),
+        properties.containsKey("gateways")
+            ? new Gateways(
+                PropertiesFiles.getInt(properties, "gateways", file),
+                PropertiesFiles.getInt(properties, "nodes-before-gateways", file))
+            : new Gateways(0, 0));
   }
 
   void writeLayout(Path directory) {
@@ -100,7 +131,11 @@ record ClusterLayout(
             "initial-nodes",
             Integer.toString(initialNodeCount),
             "sites",
-            String.join(",", sites)));
+            String.join(",", sites),
+            "gateways",
+            Integer.toString(gateways.count()),
+            "nodes-before-gateways",
+            Integer.toString(gateways.nodeCount())));
   }
 
   /** Returns the label of the node or the controller at {@code index}, or an empty string. */
@@ -115,7 +150,14 @@ record ClusterLayout(
   int getNodePort(int index) {
     return basePort
         + (controllerCount + index) * PORTS_PER_PROCESS
-        + (index < initialNodeCount ? 0 : index);
+        + (index < initialNodeCount ? 0 : index)
+        + gateways.getPortOffset(index);
+  }
+
+  int getGatewayPort(int index) {
+    return basePort
+        + countPorts(gateways.nodeCount(), controllerCount)
+        + index * (PORTS_PER_PROCESS + 1);
   }
 
   /**
@@ -124,7 +166,8 @@ record ClusterLayout(
   int getKafkaPort(int index) {
     return basePort
         + (controllerCount + Math.max(initialNodeCount, index + 1)) * PORTS_PER_PROCESS
-        + index;
+        + index
+        + gateways.getPortOffset(index);
   }
 
   private ClusterLayout resumeLayout(LocalClusterOptions options) {
@@ -137,6 +180,9 @@ record ClusterLayout(
       checkUnchanged(
           directory, "sites", String.join(",", sites), String.join(",", options.sites()));
     }
+    if (gateways.count() > 0) {
+      checkUnchanged(directory, "gateways", gateways.count(), options.gatewayCount());
+    }
     int requestedNodeCount = requireNonNullElse(options.nodeCount(), nodeCount);
     if (requestedNodeCount < nodeCount) {
       checkUnchanged(directory, "nodes", nodeCount, requestedNodeCount);
@@ -148,7 +194,10 @@ record ClusterLayout(
         chainLength,
         basePort,
         initialNodeCount,
-        sites.isEmpty() ? options.sites() : sites);
+        sites.isEmpty() ? options.sites() : sites,
+        gateways.count() > 0
+            ? gateways
+            : new Gateways(requireNonNullElse(options.gatewayCount(), 0), requestedNodeCount));
   }
 
   private static int countPorts(int nodeCount, int controllerCount) {

@@ -80,6 +80,19 @@ final class ClusterWaiter {
                 .map(node -> node.getId() + " does not listen yet"));
   }
 
+  void waitUntilRegistered(List<LocalProcess> gateways) {
+    waitForStatus(
+        status ->
+            gateways.stream()
+                .filter(
+                    gateway ->
+                        !isListening(gateway)
+                            || status.gateways().stream()
+                                .noneMatch(listed -> listed.id().equals(gateway.getId())))
+                .findFirst()
+                .map(gateway -> gateway.getId() + " has not registered yet"));
+  }
+
   /** Skips the logs that wait for a command, which needs the cluster to keep running. */
   void waitUntilWritable() {
     waitForStatus(

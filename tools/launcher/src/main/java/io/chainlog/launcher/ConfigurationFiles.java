@@ -17,13 +17,31 @@ final class ConfigurationFiles {
     Map<String, String> settings = createCommonSettings(node, site);
     // Placement then behaves as it does on separate machines.
     settings.put("host", node.getId());
-    settings.put("client-address", node.getAddress());
-    settings.put("peer-address", node.getPeerAddress());
+    settings.put("data-dir", node.getDataDirectory().toString());
+    writeListenerConfiguration(node, settings, controllers, overrides);
+  }
+
+  static void writeGatewayConfiguration(
+      LocalProcess gateway,
+      String site,
+      List<LocalProcess> controllers,
+      Map<String, String> overrides) {
+    writeListenerConfiguration(
+        gateway, createCommonSettings(gateway, site), controllers, overrides);
+  }
+
+  private static void writeListenerConfiguration(
+      LocalProcess process,
+      Map<String, String> settings,
+      List<LocalProcess> controllers,
+      Map<String, String> overrides) {
+    settings.put("client-address", process.getAddress());
+    settings.put("peer-address", process.getPeerAddress());
     settings.put(
         "controllers",
         controllers.stream().map(LocalProcess::getAddress).collect(Collectors.joining(",")));
     settings.putAll(overrides);
-    PropertiesFiles.writeProperties(node.getConfigurationFile(), settings);
+    PropertiesFiles.writeProperties(process.getConfigurationFile(), settings);
   }
 
   static void writeControllerConfiguration(
@@ -32,6 +50,7 @@ final class ConfigurationFiles {
       List<LocalProcess> controllers,
       Map<String, String> overrides) {
     Map<String, String> settings = createCommonSettings(controller, site);
+    settings.put("data-dir", controller.getDataDirectory().toString());
     settings.put(
         "peers",
         controllers.stream().map(ConfigurationFiles::formatPeer).collect(Collectors.joining(",")));
@@ -42,7 +61,7 @@ final class ConfigurationFiles {
   private static Map<String, String> createCommonSettings(LocalProcess process, String site) {
     Map<String, String> settings = new TreeMap<>();
     settings.put("id", process.getId());
-    settings.put("data-dir", process.getDataDirectory().toString());
+
     settings.put("http-address", process.getHttpAddress());
     if (!site.isEmpty()) {
       settings.put("site", site);

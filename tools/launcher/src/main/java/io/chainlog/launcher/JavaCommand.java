@@ -39,11 +39,23 @@ record JavaCommand(boolean detached, List<String> jvmOptions, String classPath, 
   private static final int MAX_DENSE_NODE_COUNT = 64;
 
   static JavaCommand createNodeCommand(LocalClusterOptions options, int nodeCount) {
+    return createCommand(
+        options, listNodeOptions(nodeCount), options.node(), "io.chainlog.server.NodeMain");
+  }
+
+  /** A gateway is sized like a node, of which the machine then has {@code processCount}. */
+  static JavaCommand createGatewayCommand(LocalClusterOptions options, int processCount) {
+    return createCommand(
+        options,
+        listNodeOptions(processCount),
+        options.gateway(),
+        "io.chainlog.server.GatewayMain");
+  }
+
+  private static List<String> listNodeOptions(int nodeCount) {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    List<String> sizing =
-        listNodeOptions(nodeCount, Runtime.getRuntime().availableProcessors(), memoryBytes);
-    return createCommand(options, sizing, options.node(), "io.chainlog.server.NodeMain");
+    return listNodeOptions(nodeCount, Runtime.getRuntime().availableProcessors(), memoryBytes);
   }
 
   /** A later option overrides an earlier one. */

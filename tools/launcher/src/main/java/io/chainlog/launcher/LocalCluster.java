@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ public final class LocalCluster implements AutoCloseable {
   private final LocalSecurity security;
   private final List<LocalProcess> controllers;
   private final List<LocalProcess> nodes;
+  private final List<LocalProcess> gateways;
   private final LocalProcess archiver;
   private @Nullable ChainlogClient client;
 
@@ -47,6 +49,18 @@ public final class LocalCluster implements AutoCloseable {
     JavaCommand controllerCommand =
         JavaCommand.createControllerCommand(options, layout.nodeCount());
     JavaCommand nodeCommand = JavaCommand.createNodeCommand(options, layout.nodeCount());
+    JavaCommand gatewayCommand =
+        JavaCommand.createGatewayCommand(options, layout.nodeCount() + layout.gateways().count());
+    gateways =
+        IntStream.range(0, layout.gateways().count())
+            .mapToObj(
+                index ->
+                    new LocalProcess(
+                        "gateway-" + index,
+                        directory,
+                        layout.getGatewayPort(index),
+                        gatewayCommand))
+            .toList();
     archiver =
         new LocalProcess(
             "archiver", directory, /* firstPort= */ 0, JavaCommand.createArchiverCommand(options));
@@ -106,9 +120,19 @@ public final class LocalCluster implements AutoCloseable {
     return nodes.stream().limit(MAX_BOOTSTRAP_ADDRESSES).map(LocalProcess::getAddress).toList();
   }
 
-  /** Returns the addresses at which the first 16 nodes serve Kafka clients, if they do. */
+  /** Returns the client addresses of the first 16 gateways. */
+  public List<String> getGatewayBootstrap() {
+    return gateways.stream().limit(MAX_BOOTSTRAP_ADDRESSES).map(LocalProcess::getAddress).toList();
+  }
+
+  public List<LocalProcess> getGateways() {
+    return gateways;
+  }
+
+  /** Returns the addresses at which the first 16 gateways, or else nodes, serve Kafka clients. */
   public List<String> getKafkaBootstrap() {
-    return nodes.stream().limit(MAX_BOOTSTRAP_ADDRESSES).map(this::getKafkaAddress).toList();
+    return (gateways.isEmpty() ? nodes : gateways)
+        .stream().limit(MAX_BOOTSTRAP_ADDRESSES).map(this::getKafkaAddress).toList();
   }
 
   public List<LocalProcess> getNodes() {
@@ -154,9 +178,9 @@ public final class LocalCluster implements AutoCloseable {
     return url;
   }
 
-  /** Returns the controllers and then the nodes. */
+  /** Returns the controllers, the nodes and then the gateways. */
   public List<LocalProcess> getProcesses() {
-    return Stream.concat(controllers.stream(), nodes.stream()).toList();
+    return Stream.of(controllers, nodes, gateways).flatMap(List::stream).toList();
   }
 
   public LocalProcess getProcess(String id) {
@@ -171,9 +195,18 @@ public final class LocalCluster implements AutoCloseable {
     return security.configureClient(ClientOptions.builder(String.join(",", getBootstrap())));
   }
 
-  /** Returns the site label of a node or a controller, or an empty string. */
+  /** Returns a builder of options with which a client uses the gateways. */
+  public ClientOptions.Builder createGatewayClientOptions() {
+    return security.configureClient(ClientOptions.builder(String.join(",", getGatewayBootstrap())));
+  }
+
+  /** Returns the site label of a process, or an empty string. */
   public String getSite(LocalProcess process) {
-    return layout.getSite(Math.max(nodes.indexOf(process), controllers.indexOf(process)));
+    return layout.getSite(
+        Stream.of(controllers, nodes, gateways)
+            .mapToInt(processes -> processes.indexOf(process))
+            .max()
+            .orElseThrow());
   }
 
   public boolean isSecure() {
@@ -202,7 +235,7 @@ public final class LocalCluster implements AutoCloseable {
   public void stopCluster() {
     closeClient();
     // Controllers first, so that they do not move replicas off each node that stops.
-    for (List<LocalProcess> processes : List.of(List.of(archiver), controllers, nodes)) {
+    for (List<LocalProcess> processes : List.of(List.of(archiver), gateways, controllers, nodes)) {
       processes.forEach(LocalProcess::beginStop);
       processes.forEach(LocalProcess::waitForExit);
     }
@@ -270,12 +303,16 @@ public final class LocalCluster implements AutoCloseable {
       ConfigurationFiles.writeNodeConfiguration(
           node, getSite(node), controllers, security.addSettings(nodeSettings));
     }
+    if (!gateways.isEmpty()) {
+      writeGatewayConfigurations(nodeSettings);
+    }
     try {
       stopped.parallelStream().forEach(LocalProcess::startProcess);
       var waiter = new ClusterWaiter(getClient(), stopped, START_TIMEOUT);
       waiter.createDefaultTopic(layout);
       waiter.waitUntilWritable();
       waiter.waitUntilListening(nodes.stream().filter(stopped::contains).toList());
+      waiter.waitUntilRegistered(gateways.stream().filter(stopped::contains).toList());
       if (Files.isDirectory(archiver.getDirectory())) {
         archiver.startProcess();
       }
@@ -286,13 +323,38 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  private void writeGatewayConfigurations(Map<String, String> nodeSettings) {
+    Map<String, String> settings = security.secureGateways(options.gateway().settings());
+    for (String key :
+        List.of(
+            "skip-warm-up",
+            "max-payload",
+            "kafka-allow-non-idempotent",
+            "kafka-allow-any-partition")) {
+      if (nodeSettings.containsKey(key)) {
+        settings.putIfAbsent(key, nodeSettings.get(key));
+      }
+    }
+    for (LocalProcess gateway : gateways) {
+      if (options.servesKafka()) {
+        settings.put("kafka-address", getKafkaAddress(gateway));
+      }
+      ConfigurationFiles.writeGatewayConfiguration(
+          gateway, getSite(gateway), controllers, settings);
+    }
+  }
+
   /** Returns whether only an operator's statement about a restarted disk ends the log's wait. */
   public static boolean awaitsOperator(LogStatus log) {
     return log.waitReason().startsWith("only the restarted disk");
   }
 
-  private String getKafkaAddress(LocalProcess node) {
-    return Ports.formatAddress(layout.getKafkaPort(nodes.indexOf(node)));
+  /** Returns the address at which a node or a gateway serves Kafka clients, if it does. */
+  public String getKafkaAddress(LocalProcess process) {
+    return Ports.formatAddress(
+        gateways.contains(process)
+            ? layout.getGatewayPort(gateways.indexOf(process)) + ClusterLayout.PORTS_PER_PROCESS
+            : layout.getKafkaPort(nodes.indexOf(process)));
   }
 
   private static void checkPortsAreFree(LocalProcess process) {

@@ -20,12 +20,14 @@ public record LocalClusterOptions(
     Path directory,
     @Nullable Integer nodeCount,
     @Nullable Integer controllerCount,
+    @Nullable Integer gatewayCount,
     @Nullable Integer logCount,
     @Nullable Integer chainLength,
     @Nullable Integer basePort,
     List<String> sites,
     ProcessOptions node,
     ProcessOptions controller,
+    ProcessOptions gateway,
     boolean detached,
     boolean development,
     boolean secure,
@@ -51,10 +53,13 @@ public record LocalClusterOptions(
     private final Map<String, String> nodeSettings = new TreeMap<>();
 
     private final Map<String, String> controllerSettings = new TreeMap<>();
+    private final Map<String, String> gatewaySettings = new TreeMap<>();
+    private final List<String> gatewayJvmOptions = new ArrayList<>();
     private final List<String> nodeJvmOptions = new ArrayList<>();
 
     private @Nullable Integer nodeCount;
     private @Nullable Integer controllerCount;
+    private @Nullable Integer gatewayCount;
     private @Nullable Integer logCount;
     private @Nullable Integer chainLength;
     private @Nullable Integer basePort;
@@ -79,6 +84,24 @@ public record LocalClusterOptions(
     /** Sets the number of controllers; 3 by default. */
     public Builder setControllerCount(@Nullable Integer count) {
       controllerCount = count;
+      return this;
+    }
+
+    /**
+     * Sets the number of gateways; none by default. A resumed cluster without any may gain them.
+     */
+    public Builder setGatewayCount(@Nullable Integer count) {
+      gatewayCount = count;
+      return this;
+    }
+
+    public Builder putGatewaySetting(String key, String value) {
+      gatewaySettings.put(key, value);
+      return this;
+    }
+
+    public Builder addGatewayJvmOption(String option) {
+      gatewayJvmOptions.add(option);
       return this;
     }
 
@@ -156,12 +179,14 @@ public record LocalClusterOptions(
           directory.toAbsolutePath().normalize(),
           nodeCount,
           controllerCount,
+          gatewayCount,
           logCount,
           chainLength,
           basePort,
           sites,
           new ProcessOptions(nodeMainClass, Map.copyOf(nodeSettings), List.copyOf(nodeJvmOptions)),
           new ProcessOptions(controllerMainClass, Map.copyOf(controllerSettings), List.of()),
+          new ProcessOptions(null, Map.copyOf(gatewaySettings), List.copyOf(gatewayJvmOptions)),
           detached,
           development,
           secure,

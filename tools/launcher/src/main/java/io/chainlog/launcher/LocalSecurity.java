@@ -1,6 +1,7 @@
 package io.chainlog.launcher;
 
 import io.chainlog.client.ClientOptions;
+import io.chainlog.transport.security.CertificateRole;
 import io.chainlog.transport.security.ClusterAuthority;
 import io.chainlog.transport.security.Permissions;
 import io.chainlog.transport.security.SecurityFiles;
@@ -26,12 +27,27 @@ record LocalSecurity(Path clusterDirectory) {
 
   /** Creates the authority if there is none, and renews the members' certificate. */
   void writeCertificates() {
+    writeDirectory(getMemberDirectory(), CertificateRole.MEMBER);
+  }
+
+  private void writeDirectory(Path directory, CertificateRole role) {
     try {
       ClusterAuthority.createOrOpenAuthority(getAuthorityDirectory())
-          .writeMemberDirectory(getMemberDirectory(), List.of(Ports.HOST, "localhost"), VALIDITY);
+          .writeDirectory(directory, role, List.of(Ports.HOST, "localhost"), VALIDITY);
     } catch (IOException e) {
       throw new LauncherException("cannot create certificates in " + clusterDirectory, e);
     }
+  }
+
+  /** Writes the gateways' directory, and returns {@code settings} with the keys that use it. */
+  Map<String, String> secureGateways(Map<String, String> settings) {
+    Map<String, String> result = new TreeMap<>(settings);
+    if (isEnabled()) {
+      Path directory = clusterDirectory.resolve("gateway-security");
+      writeDirectory(directory, CertificateRole.GATEWAY);
+      result.put("security-dir", directory.toString());
+    }
+    return result;
   }
 
   /** Returns {@code settings} with the keys that secure a process. */

@@ -51,8 +51,8 @@ public final class ClientGroup {
   }
 
   /** Creates a group that shares only the count of resends with this one. */
-  public ClientGroup createIsolatedGroup(CoreEnvironment environment) {
-    return new ClientGroup(environment, context.options, context.resendCount);
+  public ClientGroup createIsolatedGroup(CoreEnvironment environment, ClientOptions options) {
+    return new ClientGroup(environment, options, context.resendCount);
   }
 
   /**

@@ -1,5 +1,4 @@
 package io.chainlog.http.api;
-import java.util.List;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ClientOptions;
@@ -7,6 +6,7 @@ import io.chainlog.client.ClientRuntime;
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.transport.security.SecurityContext;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -27,18 +27,17 @@ public final class ClientGateway implements AutoCloseable {
   private record Session(ClientRuntime runtime, ChainlogClient client, String token) {}
 
   /** How the client reaches the nodes. */
- public interface Network extends ClientRuntime.ConnectorFactory {
- List<String> getBootstrapAddresses();
- }
+  public interface Network extends ClientRuntime.ConnectorFactory {
+    List<String> getBootstrapAddresses();
+  }
 
- private final Network network;
+  private final Network network;
   private final SecurityContext security;
   private final LongSupplier clusterIdSupplier;
   private @Nullable Session session;
 
   /** {@code clusterIdSupplier} returns the node's cluster id, or 0 before it has joined. */
-  public ClientGateway(
-      Network network, SecurityContext security, LongSupplier clusterIdSupplier) {
+  public ClientGateway(Network network, SecurityContext security, LongSupplier clusterIdSupplier) {
     this.network = network;
     this.security = security;
     this.clusterIdSupplier = clusterIdSupplier;

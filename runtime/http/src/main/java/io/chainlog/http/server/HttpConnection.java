@@ -26,6 +26,7 @@ import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   private enum State {
     READING,
+
+    /** A gateway waits for a node's verdict on the token. */
+    AUTHENTICATING,
+
     HANDLING,
     DISCARDING
   }
@@ -121,6 +126,26 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (state == State.READING
+        && message instanceof HttpRequest request
+        && request.decoderResult().isSuccess()) {
+      CompletableFuture<Boolean> verdict = router.prepareRequest(request);
+      if (!verdict.isDone()) {
+        state = State.AUTHENTICATING;
+        updateReadInterest();
+        var _ = verdict.thenRunAsync(() -> resumeRequest(request), channel.eventLoop());
+      }
+    }
+    handleMessage(message);
+  }
+
+  private void resumeRequest(HttpRequest request) {
+    state = State.READING;
+    handleMessage(request);
+    continueReading();
+  }
+
+  private void handleMessage(HttpObject message) {
     if (state != State.READING || !channel.isOpen()) {
       return;
     }
@@ -291,7 +316,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
   }
 
   private void updateReadInterest() {
-    channel.config().setAutoRead(state != State.HANDLING && !inputAccount.isWaiting());
+    channel
+        .config()
+        .setAutoRead(
+            state != State.HANDLING && state != State.AUTHENTICATING && !inputAccount.isWaiting());
   }
 
   private void continueReading() {

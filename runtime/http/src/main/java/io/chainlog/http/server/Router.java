@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -38,6 +39,11 @@ final class Router {
   Router(List<Route> routes, SecurityContext security) {
     this.routes = List.copyOf(routes);
     this.security = security;
+  }
+
+  /** Completes once {@link #matchRequest} can tell whether the caller's token is valid. */
+  CompletableFuture<Boolean> prepareRequest(HttpRequest request) {
+    return security.prepareAuthentication(parseToken(request));
   }
 
   /** Returns the match, or throws {@link HttpError}. */
@@ -73,8 +79,8 @@ final class Router {
     if (!security.getConfig().isEnabled()) {
       checkNotFromWebPage(request);
     }
-    String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-    Supplier<Permissions> authenticator = () -> authenticateCaller(header);
+    String token = parseToken(request);
+    Supplier<Permissions> authenticator = () -> authenticateCaller(token);
     return new Match(
         route,
         parameters,
@@ -98,12 +104,16 @@ final class Router {
     }
   }
 
-  private Permissions authenticateCaller(String header) {
-    boolean bearer = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
+  private static String parseToken(HttpRequest request) {
+    String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    return header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+        ? header.substring(BEARER_PREFIX.length()).strip()
+        : "";
+  }
+
+  private Permissions authenticateCaller(String token) {
     try {
-      return security
-          .authenticateClient(bearer ? header.substring(BEARER_PREFIX.length()).strip() : "")
-          .permissions();
+      return security.authenticateClient(token).permissions();
     } catch (AuthenticationException exception) {
       throw new HttpError(exception.getErrorCode(), String.valueOf(exception.getMessage()));
     }

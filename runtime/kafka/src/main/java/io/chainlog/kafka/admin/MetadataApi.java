@@ -114,7 +114,7 @@ public final class MetadataApi {
       MetadataRequestData request,
       ClusterView view,
       @Nullable Broker singleLeader) {
-    Broker localBroker = view.findLocalBroker();
+    Broker localBroker = view.findContactBroker();
     if (localBroker == null) {
       throw Errors.BROKER_NOT_AVAILABLE.exception();
     }

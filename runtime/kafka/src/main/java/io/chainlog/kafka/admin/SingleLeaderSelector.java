@@ -75,7 +75,7 @@ final class SingleLeaderSelector {
       }
     }
     // No log is available. Any node relays, and kafkajs must still see only one leader.
-    return CompletableFuture.completedFuture(new Selection(view, view.findLocalBroker()));
+    return CompletableFuture.completedFuture(new Selection(view, view.findContactBroker()));
   }
 
   private CompletableFuture<Boolean> probeCandidate(ClusterView view, Candidate candidate) {

@@ -25,18 +25,20 @@ public final class ChainConfirmation {
 
   /**
    * Returns whether this node's replicas pass the read barrier. They do while the controllers are
-   * down, and not if the node is cut off and its chains have replaced it.
+   * down, and not if the node is cut off and its chains have replaced it. A gateway asks any
+   * member.
    */
   public static CompletableFuture<Boolean> confirmChains(ClusterAccess cluster, ClusterView view) {
     var queries = new ArrayList<CompletableFuture<LogRange>>();
     for (TopicDescriptor topic : view.getTopics().stream().sorted(TOPIC_ORDER).toList()) {
       for (int index = 0; index < topic.logIds().size(); index++) {
         String address = view.findLocalSource(topic, index);
-        if (address != null && queries.size() < MAX_CONFIRMED_LOG_COUNT) {
+        if ((address != null || view.isOnGateway()) && queries.size() < MAX_CONFIRMED_LOG_COUNT) {
+          var log = new LogName(topic.name(), index);
           queries.add(
-              cluster
-                  .getClient()
-                  .getOffsetRangeFromMember(address, new LogName(topic.name(), index)));
+              address == null
+                  ? cluster.getClient().getOffsetRange(log)
+                  : cluster.getClient().getOffsetRangeFromMember(address, log));
         }
       }
     }

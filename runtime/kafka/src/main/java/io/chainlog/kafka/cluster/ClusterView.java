@@ -7,20 +7,24 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.EpochHistory;
+import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.KeyHash;
 import io.chainlog.transport.HostPort;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -30,9 +34,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable view of a node's chain table in Kafka's terms. A partition is a log, and its leader
- * is the first member of its chain that listens for Kafka clients, normally the head.
+ * is the first member of its chain that listens for Kafka clients, normally the head. While any
+ * gateway listens for them, only gateways are brokers, on every server, so each group has one
+ * coordinator.
  */
 public final class ClusterView {
+  private static final String GATEWAY_PREFIX = "gateway:";
+
   private final long clusterId;
   private final String localNodeId;
   private final boolean isCurrent;
@@ -44,10 +52,26 @@ public final class ClusterView {
 
   private final Map<String, Broker> brokersByNodeId = new LinkedHashMap<>();
   private final List<Broker> brokers;
+  private final boolean usesGateways;
   private final LocalReplicas localReplicas;
+  private final Map<Integer, List<Broker>> gatewayRankings = new ConcurrentHashMap<>();
 
   /** Queries of the local node's replicas, which may start on any thread. */
   public interface LocalReplicas {
+    /** Those of a gateway, which is a member of no chain. */
+    LocalReplicas NONE =
+        new LocalReplicas() {
+          @Override
+          public CompletableFuture<EpochHistory> fetchHistory(int logId) {
+            return CompletableFuture.failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception());
+          }
+
+          @Override
+          public CompletableFuture<Long> fetchAppendTime(int logId, long offset) {
+            return CompletableFuture.completedFuture(-1L);
+          }
+        };
+
     CompletableFuture<EpochHistory> fetchHistory(int logId);
 
     /** Returns the append time of a committed entry, or -1 if the node does not hold it. */
@@ -59,6 +83,7 @@ public final class ClusterView {
       List<TopicDescriptor> topics,
       IntFunction<@Nullable ChainConfiguration> chainFinder,
       Function<String, @Nullable NodeDescriptor> nodeFinder,
+      List<GatewayDescriptor> gateways,
       LocalReplicas localReplicas,
       boolean hasHadLog,
       int clusterVersion) {}
@@ -84,13 +109,27 @@ public final class ClusterView {
       }
     }
     var usedIds = new HashSet<Integer>();
+    for (GatewayDescriptor gateway : table.gateways()) {
+      String id = formatGatewayId(gateway.gatewayId());
+      clientAddresses.put(id, gateway.peerAddress());
+      if (!gateway.kafkaAddress().isEmpty()) {
+        brokersByNodeId.put(
+            id,
+            new Broker(
+                allocateBrokerId(id, usedIds),
+                id,
+                HostPort.parseAddress(gateway.kafkaAddress()),
+                ""));
+      }
+    }
+    usesGateways = !brokersByNodeId.isEmpty();
     for (String nodeId : nodeIds) {
       NodeDescriptor node = table.nodeFinder().apply(nodeId);
       if (node == null) {
         continue;
       }
       clientAddresses.put(nodeId, node.clientAddress());
-      if (!node.kafkaAddress().isEmpty()) {
+      if (!usesGateways && !node.kafkaAddress().isEmpty()) {
         brokersByNodeId.put(
             nodeId,
             new Broker(
@@ -101,6 +140,15 @@ public final class ClusterView {
       }
     }
     brokers = List.copyOf(brokersByNodeId.values());
+  }
+
+  /** Returns what stands for a gateway in place of a node id. No node id has a colon. */
+  public static String formatGatewayId(String gatewayId) {
+    return GATEWAY_PREFIX + gatewayId;
+  }
+
+  public boolean isOnGateway() {
+    return localNodeId.startsWith(GATEWAY_PREFIX);
   }
 
   public long getClusterId() {
@@ -144,12 +192,20 @@ public final class ClusterView {
     return brokersByNodeId.get(localNodeId);
   }
 
+  /** Returns the broker to which a client of this server sends its administrative requests. */
+  public @Nullable Broker findContactBroker() {
+    return usesGateways && findLocalBroker() == null ? brokers.getFirst() : findLocalBroker();
+  }
+
   /** Returns the brokers of a partition with its leader first, or none while the log recovers. */
   public List<Broker> listReplicas(TopicDescriptor topic, int partition) {
     int logId = topic.logIds().get(partition);
     ChainConfiguration chain = chains.get(logId);
     if (chain == null || chain.mode() == ChainConfiguration.Mode.FENCED || brokers.isEmpty()) {
       return List.of();
+    }
+    if (usesGateways) {
+      return gatewayRankings.computeIfAbsent(logId, _ -> rankGateways(chain));
     }
     List<Broker> replicas =
         chain.members().stream()
@@ -253,6 +309,17 @@ public final class ClusterView {
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
     }
     return topic;
+  }
+
+  /** With rendezvous hashing, a gateway that joins or leaves moves only its own partitions. */
+  private List<Broker> rankGateways(ChainConfiguration chain) {
+    return brokers.stream()
+        .sorted(
+            Comparator.comparingLong(
+                broker ->
+                    new SplittableRandom((long) broker.id() << 32 | chain.logId()).nextLong()))
+        .limit(chain.members().size())
+        .toList();
   }
 
   /** A hash of the node id is the same on every node and across restarts, without stored state. */

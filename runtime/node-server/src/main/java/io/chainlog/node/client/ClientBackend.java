@@ -1,4 +1,5 @@
 package io.chainlog.node.client;
+
 import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.protocol.Request;
 import io.chainlog.replication.AppendView;

@@ -10,6 +10,7 @@ import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DeclaredEpochs;
 import io.chainlog.replication.DroppedAppends;
 import io.chainlog.replication.ForwardedStreams;
+import io.chainlog.transport.security.Credential;
 import io.chainlog.transport.security.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -71,9 +72,10 @@ final class ClientChannel implements ClientConnection {
     this.session = session;
     this.droppedAppends = new DroppedAppends(loop.getDropBudget());
     Permissions permissions = session.credential().permissions();
-    // A forwarder names the principal of each stream, which only an administrator could too.
+    // A forwarder names the principal of each stream, so it must be a gateway or an administrator.
     this.forwardedStreams =
-        permissions.allowsActionOnAllTopics(Permissions.Action.ADMIN)
+        session.credential().equals(Credential.GATEWAY)
+                || permissions.allowsActionOnAllTopics(Permissions.Action.ADMIN)
             ? new ForwardedStreams(this)
             : null;
   }

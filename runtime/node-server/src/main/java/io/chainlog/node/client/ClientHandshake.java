@@ -1,10 +1,5 @@
 package io.chainlog.node.client;
-import io.chainlog.transport.security.CertificateRole;
-import io.chainlog.transport.security.Credential;
-import io.netty.channel.Channel;
-import java.util.concurrent.CompletableFuture;
 
-import io.chainlog.node.port.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.FrameFormat;
 import io.chainlog.protocol.MalformedDataException;
@@ -14,13 +9,17 @@ import io.chainlog.protocol.RequestCodec;
 import io.chainlog.protocol.Response;
 import io.chainlog.protocol.ResponseCodec;
 import io.chainlog.transport.security.AuthenticationException;
+import io.chainlog.transport.security.CertificateRole;
+import io.chainlog.transport.security.Credential;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -37,12 +36,13 @@ final class ClientHandshake extends ByteToMessageDecoder {
   private final ClientPort port;
   private final @Nullable String limitMessage;
 
-/** Whether the connection has come through the peer port. */
-private final boolean isInternal;
+  /** Whether the connection has come through the peer port. */
+  private final boolean isInternal;
+
   private final BiConsumer<ClientSession, Response.Welcome> successHandler;
   private @Nullable Future<?> timeout;
   private boolean finished;
-private boolean hasHello;
+  private boolean hasHello;
 
   /**
    * {@code limitMessage} is set past the node's connection limit. That refusal waits for Hello,
@@ -50,10 +50,12 @@ private boolean hasHello;
    * the handshake. {@code successHandler} replaces this handler, which passes on any further input.
    */
   ClientHandshake(
-      ClientPort port, boolean isInternal, @Nullable String limitMessage,
+      ClientPort port,
+      boolean isInternal,
+      @Nullable String limitMessage,
       BiConsumer<ClientSession, Response.Welcome> successHandler) {
     this.port = port;
-this.isInternal = isInternal;
+    this.isInternal = isInternal;
     this.limitMessage = limitMessage;
     this.successHandler = successHandler;
   }
@@ -85,7 +87,9 @@ this.isInternal = isInternal;
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     try {
       int frameBytes =
-          finished || hasHello ? -1 : FrameFormat.findFrameBytes(input, RequestDecoder.MAX_REQUEST_BYTES);
+          finished || hasHello
+              ? -1
+              : FrameFormat.findFrameBytes(input, RequestDecoder.MAX_REQUEST_BYTES);
       if (frameBytes < 0) {
         return;
       }
@@ -93,26 +97,36 @@ this.isInternal = isInternal;
         throw new MalformedDataException("Hello must be the first request");
       }
       hasHello = true;
- prepareHello(context, hello);
- } catch (MalformedDataException exception) {
+      prepareHello(context, hello);
+    } catch (MalformedDataException exception) {
       refuseConnection(context, ErrorCode.MALFORMED_FRAME, String.valueOf(exception.getMessage()));
- } }
+    }
+  }
 
- /** The superclass would go on reading while a gateway waits for a node's verdict. */
- @Override
- public void channelReadComplete(ChannelHandlerContext context) {}
+  /** The superclass would go on reading while a gateway waits for a node's verdict. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {}
 
- private void prepareHello(ChannelHandlerContext context, Request.Hello hello) {
- CompletableFuture<Boolean> verdict = port.sockets().getSecurity().prepareAuthentication(hello.credential());
- context.channel().config().setAutoRead(verdict.isDone());
- var _ = verdict.thenRunAsync(() -> {
- if (finished) { return; }
- context.channel().config().setAutoRead(true);
- try { handleHello(context, hello); } catch (AuthenticationException exception) {
-      refuseConnection(context, exception.getErrorCode(), String.valueOf(exception.getMessage()));
- }
- }, context.executor());
- }
+  private void prepareHello(ChannelHandlerContext context, Request.Hello hello) {
+    CompletableFuture<Boolean> verdict =
+        port.sockets().getSecurity().prepareAuthentication(hello.credential());
+    context.channel().config().setAutoRead(verdict.isDone());
+    var _ =
+        verdict.thenRunAsync(
+            () -> {
+              if (finished) {
+                return;
+              }
+              context.channel().config().setAutoRead(true);
+              try {
+                handleHello(context, hello);
+              } catch (AuthenticationException exception) {
+                refuseConnection(
+                    context, exception.getErrorCode(), String.valueOf(exception.getMessage()));
+              }
+            },
+            context.executor());
+  }
 
   private void handleHello(ChannelHandlerContext context, Request.Hello hello)
       throws AuthenticationException {
@@ -138,10 +152,14 @@ this.isInternal = isInternal;
     var session =
         new ClientSession(
             hello.credential(),
-            isInternal && hello.credential().isEmpty() ? getCertificateCredential(context.channel()) : security.authenticateClient(hello.credential()),
+            isInternal && hello.credential().isEmpty()
+                ? getCertificateCredential(context.channel())
+                : security.authenticateClient(hello.credential()),
             keyGeneration,
             port.topicGeneration().get(),
-            hello.options().selectKnownOptions(),
+            port.role() == CertificateRole.GATEWAY
+                ? hello.options().selectGatewayOptions()
+                : hello.options().selectKnownOptions(),
             port.maxPayloadBytes());
     finishHandshake();
     successHandler.accept(
@@ -157,10 +175,12 @@ this.isInternal = isInternal;
   }
 
   private static Credential getCertificateCredential(Channel channel) {
- return CertificateRole.getRemoteRole(channel) == CertificateRole.GATEWAY ? Credential.GATEWAY : Credential.UNRESTRICTED;
- }
+    return CertificateRole.getRemoteRole(channel) == CertificateRole.GATEWAY
+        ? Credential.GATEWAY
+        : Credential.UNRESTRICTED;
+  }
 
- private void refuseConnection(ChannelHandlerContext context, ErrorCode code, String message) {
+  private void refuseConnection(ChannelHandlerContext context, ErrorCode code, String message) {
     port.refusals().recordEvent(code);
     finishHandshake();
     ByteBuf frame = context.alloc().directBuffer();

@@ -1,18 +1,14 @@
 package io.chainlog.node.client;
-import io.chainlog.transport.security.CertificateRole;
-import java.util.function.BooleanSupplier;
-import io.chainlog.replication.MemoryLimits;
-import java.util.function.Function;
 
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.node.runtime.NodeInstrumentation;
 import io.chainlog.node.runtime.NodeLoop;
-import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.Response;
-import io.chainlog.replication.node.NodeCore;
+import io.chainlog.replication.MemoryLimits;
 import io.chainlog.transport.InputBudget;
 import io.chainlog.transport.Sockets;
+import io.chainlog.transport.security.CertificateRole;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -21,6 +17,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /** The client port. It refuses clients before they take the descriptors of peers and storage. */
 public final class ClientListener {
@@ -35,30 +33,36 @@ public final class ClientListener {
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final ClientDrainer drainer = new ClientDrainer();
-  
 
   /** {@code backends} returns the core that serves each of {@code nodeLoops}. */
-  public ClientListener(ClientPort port, List<NodeLoop> nodeLoops, Function<NodeLoop, ClientBackend> backends) {
+  public ClientListener(
+      ClientPort port, List<NodeLoop> nodeLoops, Function<NodeLoop, ClientBackend> backends) {
     this.port = port;
     boolean secured = port.sockets().getSecurity().getConfig().isEnabled();
     // A gateway's route polls are how its clients leave it.
-    BooleanSupplier isNearLimit = () -> port.role() == CertificateRole.MEMBER && connectionCount.get() > port.connectionLimit() / 4 * 3;
-    var transitBudget = new TransitBudget(new MemoryLimits(Runtime.getRuntime().maxMemory()).getResponseBytes());
+    BooleanSupplier isNearLimit =
+        () ->
+            port.role() == CertificateRole.MEMBER
+                && connectionCount.get() > port.connectionLimit() / 4 * 3;
+    var transitBudget =
+        new TransitBudget(new MemoryLimits(Runtime.getRuntime().maxMemory()).getResponseBytes());
     var barrier = new RoundBarrier();
     long inputBytes = MemoryBudget.getProcessBudget().getPartialInputBytes() / nodeLoops.size();
     var unsentBytes = new AtomicLong();
     long unsentLimitBytes = MemoryBudget.getProcessBudget().getUnsentResponseBytes();
-    loops = nodeLoops.stream()
+    loops =
+        nodeLoops.stream()
             .map(
                 loop ->
-                    new ClientLoop(port, loop, new RequestDispatcher(backends.apply(loop), secured, isNearLimit),
+                    new ClientLoop(
+                        port,
+                        loop,
+                        new RequestDispatcher(backends.apply(loop), secured, isNearLimit),
                         transitBudget,
                         new InputBudget(inputBytes),
                         new ResponseBudget(unsentBytes, unsentLimitBytes, nodeLoops.size()),
                         new RoundPacer(
-                            port.roundInterval().toNanos(),
-                            nodeLoops.size(),
-                            System.nanoTime()),
+                            port.roundInterval().toNanos(), nodeLoops.size(), System.nanoTime()),
                         barrier))
             .toList();
   }
@@ -66,7 +70,9 @@ public final class ClientListener {
   public void startListening() throws IOException {
     DescriptorTable.reserveCapacity();
     loops.forEach(ClientLoop::startLoop);
-    port.sockets().listenForClients(port.address(), port.handshakeGroup(), port.handshakeGroup(), this::initializeChannel)
+    port.sockets()
+        .listenForClients(
+            port.address(), port.handshakeGroup(), port.handshakeGroup(), this::initializeChannel)
         .pipeline()
         .addFirst(new ConnectionLimiter());
   }
@@ -85,31 +91,36 @@ public final class ClientListener {
   }
 
   /** Takes over a connection of the peer port. It counts toward the limit, but is not refused. */
- public void addInternalConnection(Channel channel) {
- connectionCount.incrementAndGet();
- var _ = channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
- addHandshake(channel, /* isInternal= */ true);
- }
+  public void addInternalConnection(Channel channel) {
+    connectionCount.incrementAndGet();
+    var _ = channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+    addHandshake(channel, /* isInternal= */ true);
+  }
 
- private void initializeChannel(Channel channel) {
- addHandshake(channel, /* isInternal= */ false);
- port.instrumentation().initializeChannel(channel, NodeInstrumentation.RemoteKind.CLIENT);
- }
+  private void initializeChannel(Channel channel) {
+    addHandshake(channel, /* isInternal= */ false);
+    port.instrumentation().initializeChannel(channel, NodeInstrumentation.RemoteKind.CLIENT);
+  }
 
- private void addHandshake(Channel channel, boolean isInternal) { ClientLoop loop = loops.get(Math.floorMod(nextLoopIndex.getAndIncrement(), loops.size()));
+  private void addHandshake(Channel channel, boolean isInternal) {
+    ClientLoop loop = loops.get(Math.floorMod(nextLoopIndex.getAndIncrement(), loops.size()));
     String limitMessage =
         channel.hasAttr(REFUSED)
-            ? port.serverId() + " has connectionLimit=" + port.connectionLimit() + "; raise its ulimit -n"
+            ? port.serverId()
+                + " has connectionLimit="
+                + port.connectionLimit()
+                + "; raise its ulimit -n"
             : null;
     // Netty keeps the allocator of a channel's first read.
     channel.config().setRecvByteBufAllocator(loop.getReadQuantum());
     channel
         .pipeline()
         .addLast(
-            new ClientHandshake(port, isInternal,
+            new ClientHandshake(
+                port,
+                isInternal,
                 limitMessage,
                 (session, welcome) -> moveToLoop(channel, loop, session, welcome)));
-    
   }
 
   private void moveToLoop(

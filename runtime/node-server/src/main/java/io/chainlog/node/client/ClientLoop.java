@@ -2,7 +2,6 @@ package io.chainlog.node.client;
 
 import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.node.runtime.NodeLoop;
-import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -68,7 +67,9 @@ final class ClientLoop {
   private @Nullable ResponseChunk coreResponses;
 
   ClientLoop(
-      ClientPort port, NodeLoop loop, RequestDispatcher dispatcher,
+      ClientPort port,
+      NodeLoop loop,
+      RequestDispatcher dispatcher,
       TransitBudget transitBudget,
       InputBudget inputBudget,
       ResponseBudget responseBudget,
@@ -83,7 +84,8 @@ final class ClientLoop {
     this.inputBudget = inputBudget;
     this.responseBudget = responseBudget;
     this.pacer = pacer;
-    this.requests = new RequestHandoff(coreLoop, dispatcher, /* runsOnCoreLoop= */ coreLoop.equals(loop));
+    this.requests =
+        new RequestHandoff(coreLoop, dispatcher, /* runsOnCoreLoop= */ coreLoop.equals(loop));
     this.barrier = barrier.addParticipant(requests::notifyCore);
     this.sessionChecker = new SessionChecker(port, loop);
   }
@@ -260,11 +262,14 @@ final class ClientLoop {
 
   private void flushResponses() {
     chunkCountSinceFlush = 0;
- if (coreLoop.equals(loop)) {
- dispatcher.getBackend().flushOutput();
- if (coreResponses != null) { pendingResponses.add(coreResponses); coreResponses = null; }
- }
- encodeResponses();
+    if (coreLoop.equals(loop)) {
+      dispatcher.getBackend().flushOutput();
+      if (coreResponses != null) {
+        pendingResponses.add(coreResponses);
+        coreResponses = null;
+      }
+    }
+    encodeResponses();
     flushChannels();
   }
 

@@ -1,11 +1,8 @@
 package io.chainlog.node.client;
-import io.chainlog.node.runtime.NodeLoop;
 
 import io.chainlog.client.checkpoint.CheckpointRules;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
-import io.chainlog.node.control.AdminRelay;
-import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -13,7 +10,6 @@ import io.chainlog.protocol.TopicNames;
 import io.chainlog.replication.AppendRefusals;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.DroppedAppends.Stage;
-import io.chainlog.replication.node.NodeCore;
 import io.chainlog.transport.security.Permissions;
 import io.chainlog.transport.security.Permissions.Action;
 import java.util.function.BooleanSupplier;
@@ -34,17 +30,17 @@ final class RequestDispatcher {
 
   RequestDispatcher(ClientBackend core, boolean secured, BooleanSupplier isNearConnectionLimit) {
     this.isNearConnectionLimit = isNearConnectionLimit;
-    
+
     this.core = core;
-    
+
     this.secured = secured;
   }
 
-  @Override public ClientBackend getBackend() { return core; }
+  ClientBackend getBackend() {
+    return core;
+  }
 
- @Override public 
-
- @Override public void dispatchAppend(ClientChannel client, AppendView append) {
+  void dispatchAppend(ClientChannel client, AppendView append) {
     if (isGenerationOutdated(client)) {
       AppendRefusals.refuseAppend(
           client,
@@ -112,7 +108,7 @@ final class RequestDispatcher {
     return null;
   }
 
-  @Override public void dispatchRequest(ClientChannel client, Request request) {
+  void dispatchRequest(ClientChannel client, Request request) {
     if (request instanceof Request.Append(int id, int logId, long previousId, byte[] entry)) {
       dispatchAppend(client, new AppendView().wrapEntry(id, logId, previousId, entry, 0));
     } else if (request instanceof Request.AppendGroup group) {
@@ -140,12 +136,12 @@ final class RequestDispatcher {
     }
   }
 
-  @Override public /** Runs on a client loop. */
-void dispatchOpen(long connectionId, ClientChannel client) {
+  /** Runs on a client loop. */
+  void dispatchOpen(long connectionId, ClientChannel client) {
     core.handleClientOpen(connectionId, client);
   }
 
-  @Override public void dispatchClose(ClientChannel client) {
+  void dispatchClose(ClientChannel client) {
     core.handleClientClose(client);
     client.getDroppedAppends().releaseBudget();
   }

@@ -22,7 +22,7 @@ final class RequestHandoff {
 
   private final NodeLoop coreLoop;
   private final RequestDispatcher dispatcher;
-private final boolean runsOnCoreLoop;
+  private final boolean runsOnCoreLoop;
   private final Semaphore chunkPermits = new Semaphore(CHUNK_COUNT);
   private final Deque<RequestChunk> freeChunks = new ConcurrentLinkedDeque<>();
   private final Queue<RequestChunk> submittedChunks = new ConcurrentLinkedQueue<>();
@@ -32,7 +32,9 @@ private final boolean runsOnCoreLoop;
   /** Confined to the core loop. */
   private final AppendView appendView = new AppendView();
 
-  RequestHandoff(NodeLoop coreLoop, RequestDispatcher dispatcher, boolean runsOnCoreLoop) { this.coreLoop = coreLoop; this.runsOnCoreLoop = runsOnCoreLoop;
+  RequestHandoff(NodeLoop coreLoop, RequestDispatcher dispatcher, boolean runsOnCoreLoop) {
+    this.coreLoop = coreLoop;
+    this.runsOnCoreLoop = runsOnCoreLoop;
     this.dispatcher = dispatcher;
   }
 
@@ -52,8 +54,12 @@ private final boolean runsOnCoreLoop;
   void submitChunk() {
     if (openChunk != null) {
       RequestChunk chunk = openChunk;
- openChunk = null;
- if (runsOnCoreLoop) { coreLoop.runGuarded(() -> dispatchChunk(chunk)); } else { submittedChunks.add(chunk); }
+      openChunk = null;
+      if (runsOnCoreLoop) {
+        coreLoop.runGuarded(() -> dispatchChunk(chunk));
+      } else {
+        submittedChunks.add(chunk);
+      }
     }
   }
 
@@ -75,15 +81,17 @@ private final boolean runsOnCoreLoop;
   }
 
   private void dispatchChunk(RequestChunk chunk) {
- int byteCount = chunk.getUsedBytes();
- int eventCount = chunk.dispatchEvents(dispatcher, appendView);
- if (!runsOnCoreLoop) { coreLoop.recordEntries(eventCount, byteCount); }
-      // The most recently used chunk is the one most likely to be in a CPU cache.
-      freeChunks.addFirst(chunk);
-      chunkPermits.release(countPermits(byteCount));
- }
+    int byteCount = chunk.getUsedBytes();
+    int eventCount = chunk.dispatchEvents(dispatcher, appendView);
+    if (!runsOnCoreLoop) {
+      coreLoop.recordEntries(eventCount, byteCount);
+    }
+    // The most recently used chunk is the one most likely to be in a CPU cache.
+    freeChunks.addFirst(chunk);
+    chunkPermits.release(countPermits(byteCount));
+  }
 
- private void acquirePermits(int permitCount) {
+  private void acquirePermits(int permitCount) {
     try {
       boolean acquired = chunkPermits.tryAcquire(permitCount);
       // A stopped core dispatches nothing, so the chunk needs no permit.

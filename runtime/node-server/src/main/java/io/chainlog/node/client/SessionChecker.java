@@ -1,7 +1,6 @@
 package io.chainlog.node.client;
 
 import io.chainlog.node.runtime.NodeLoop;
-import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.security.AuthenticationException;
 import io.chainlog.transport.security.SecurityContext;
@@ -30,7 +29,8 @@ final class SessionChecker {
 
   private final ArrayDeque<ClientChannel> uncheckedClients = new ArrayDeque<>();
 
-  SessionChecker(ClientPort port, NodeLoop loop) { this.port = port;
+  SessionChecker(ClientPort port, NodeLoop loop) {
+    this.port = port;
     this.loop = loop;
   }
 
@@ -74,10 +74,10 @@ final class SessionChecker {
       return;
     }
     if (session.token().isEmpty()) {
-// The connection has presented a certificate, or security is off.
-return;
-}
-SecurityContext security = port.sockets().getSecurity();
+      // The connection has presented a certificate, or security is off.
+      return;
+    }
+    SecurityContext security = port.sockets().getSecurity();
     int keyGeneration = security.getKeyGeneration();
     try {
       if (keyGeneration != verifiedGeneration) {

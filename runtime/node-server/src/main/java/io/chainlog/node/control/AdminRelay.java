@@ -1,5 +1,4 @@
 package io.chainlog.node.control;
-import io.chainlog.protocol.TopicNames;
 
 import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminJson;
@@ -11,6 +10,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.EventLoopScheduler;
 import io.chainlog.transport.security.Credential;
 import io.chainlog.transport.security.Permissions;
@@ -128,11 +128,14 @@ public final class AdminRelay {
   }
 
   /** The first consumer group of a cluster needs the topic in which it commits its offsets. */
- private static boolean isAllowedToGateway(AdminRequest request, Credential credential) {
- return credential.equals(Credential.GATEWAY) && (request instanceof AdminRequest.GetRevision || (request instanceof AdminRequest.CreateTopic create && create.topic().equals(TopicNames.CHECKPOINTS)));
- }
+  private static boolean isAllowedToGateway(AdminRequest request, Credential credential) {
+    return credential.equals(Credential.GATEWAY)
+        && (request instanceof AdminRequest.GetRevision
+            || (request instanceof AdminRequest.CreateTopic create
+                && create.topic().equals(TopicNames.CHECKPOINTS)));
+  }
 
- private static boolean isAllowed(AdminRequest request, Permissions permissions) {
+  private static boolean isAllowed(AdminRequest request, Permissions permissions) {
     if (permissions.allowsActionOnAllTopics(Action.ADMIN)) {
       return true;
     }
@@ -165,7 +168,9 @@ public final class AdminRelay {
   }
 
   private ControllerLink createLink(String address) {
-    return new ControllerLink(runtime.sockets(), runtime.instrumentation(),
+    return new ControllerLink(
+        runtime.sockets(),
+        runtime.instrumentation(),
         runtime.backgroundLoop(),
         address,
         this::handleMessage,

@@ -1,16 +1,15 @@
 package io.chainlog.node.control;
-import io.chainlog.node.runtime.NodeInstrumentation;
-import io.chainlog.transport.Sockets;
 
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.control.ControlCodec;
 import io.chainlog.cluster.control.ControlMessage;
 import io.chainlog.cluster.control.PollDeltas;
+import io.chainlog.node.runtime.NodeInstrumentation;
 import io.chainlog.node.runtime.NodeInstrumentation.RemoteKind;
-import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.transport.FrameDecoder;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.OutboundLink;
+import io.chainlog.transport.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -29,7 +28,9 @@ public final class ControllerLink extends OutboundLink {
   private final Runnable disconnectHandler;
   private PollDeltas deltas = new PollDeltas();
 
-  public ControllerLink(Sockets sockets, NodeInstrumentation instrumentation,
+  public ControllerLink(
+      Sockets sockets,
+      NodeInstrumentation instrumentation,
       EventLoop loop,
       String address,
       Consumer<ControlMessage> messageHandler,

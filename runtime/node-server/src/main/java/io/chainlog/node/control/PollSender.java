@@ -33,7 +33,9 @@ public final class PollSender {
 
   private ControllerLink createLink(String address) {
     NodeLoop coreLoop = runtime.coreLoop();
-    return new ControllerLink(runtime.sockets(), runtime.instrumentation(),
+    return new ControllerLink(
+        runtime.sockets(),
+        runtime.instrumentation(),
         coreLoop.getEventLoop(),
         address,
         message -> {

@@ -1,20 +1,21 @@
 package io.chainlog.node.control;
-import io.chainlog.cluster.GatewayDescriptor;
+
+import io.chainlog.client.core.Connection;
 import io.chainlog.client.core.ConnectionListener;
 import io.chainlog.client.core.Connector;
 import io.chainlog.client.netty.NettyConnector;
 import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.http.api.ClientGateway;
 import io.chainlog.replication.ChainTable;
-import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.transport.security.SecurityContext;
+import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import io.chainlog.client.core.Connection;
 
 /**
  * Connects the native clients inside a server to the nodes' peer ports. Routes name the advertised
@@ -22,17 +23,23 @@ import io.chainlog.client.core.Connection;
  */
 public final class RelayRoutes implements ClientGateway.Network {
   /** A gateway's client starts from these names, each of which stands for any node. */
-  private static final List<String> ANY_NODE_ADDRESSES = List.of("any-node:1", "any-node:2", "any-node:3");
+  private static final List<String> ANY_NODE_ADDRESSES =
+      List.of("any-node:1", "any-node:2", "any-node:3");
 
-  private record Routes(long tableVersion, Map<String, String> peerAddresses, List<String> bootstrapPeerAddresses) {}
+  private record Routes(
+      long tableVersion, Map<String, String> peerAddresses, List<String> bootstrapPeerAddresses) {}
 
   private final List<String> bootstrapAddresses;
   private final Map<String, String> localPeerAddress;
   private final SecurityContext security;
-  private final AtomicInteger nextNodeIndex = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+  private final AtomicInteger nextNodeIndex =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt());
   private volatile Routes routes;
 
-  private RelayRoutes(List<String> bootstrapAddresses, Map<String, String> localPeerAddress, SecurityContext security) {
+  private RelayRoutes(
+      List<String> bootstrapAddresses,
+      Map<String, String> localPeerAddress,
+      SecurityContext security) {
     this.bootstrapAddresses = bootstrapAddresses;
     this.localPeerAddress = localPeerAddress;
     this.security = security;
@@ -40,16 +47,20 @@ public final class RelayRoutes implements ClientGateway.Network {
   }
 
   public static RelayRoutes createForNode(NodeDescriptor node, SecurityContext security) {
-    return new RelayRoutes(List.of(node.clientAddress()), Map.of(node.clientAddress(), node.peerAddress()), security);
+    return new RelayRoutes(
+        List.of(node.clientAddress()), Map.of(node.clientAddress(), node.peerAddress()), security);
   }
 
-  public static RelayRoutes createForGateway(GatewayDescriptor gateway, SecurityContext security) { return new RelayRoutes(ANY_NODE_ADDRESSES, Map.of(gateway.peerAddress(), gateway.peerAddress()), security);
+  public static RelayRoutes createForGateway(GatewayDescriptor gateway, SecurityContext security) {
+    return new RelayRoutes(
+        ANY_NODE_ADDRESSES, Map.of(gateway.peerAddress(), gateway.peerAddress()), security);
   }
 
   /** Runs on the thread that owns {@code table}. */
   public void applyTable(ChainTable table) {
     // The peer port of release 1.1.0 takes no clients.
-    if (table.getVersion() == routes.tableVersion() || table.getClusterVersion() < ClusterVersion.RELEASE_1_2) {
+    if (table.getVersion() == routes.tableVersion()
+        || table.getClusterVersion() < ClusterVersion.RELEASE_1_2) {
       return;
     }
     var peerAddresses = new HashMap<String, String>();
@@ -57,9 +68,15 @@ public final class RelayRoutes implements ClientGateway.Network {
     // A node that was replaced may have had the same client address as a present member.
     List<NodeDescriptor> members = table.listContactNodes();
     members.forEach(node -> peerAddresses.put(node.clientAddress(), node.peerAddress()));
-    table.getGateways().forEach(gateway -> peerAddresses.put(gateway.peerAddress(), gateway.peerAddress()));
+    table
+        .getGateways()
+        .forEach(gateway -> peerAddresses.put(gateway.peerAddress(), gateway.peerAddress()));
     peerAddresses.putAll(localPeerAddress);
-    routes = new Routes(table.getVersion(), peerAddresses, members.stream().map(NodeDescriptor::peerAddress).toList());
+    routes =
+        new Routes(
+            table.getVersion(),
+            peerAddresses,
+            members.stream().map(NodeDescriptor::peerAddress).toList());
   }
 
   @Override
@@ -76,10 +93,17 @@ public final class RelayRoutes implements ClientGateway.Network {
         if (ANY_NODE_ADDRESSES.contains(address)) {
           List<String> candidates = routes.bootstrapPeerAddresses();
           // An empty address fails without a name lookup.
-          return peerConnector.openConnection(candidates.isEmpty() ? "" : candidates.get(Math.floorMod(nextNodeIndex.getAndIncrement(), candidates.size())), listener);
+          return peerConnector.openConnection(
+              candidates.isEmpty()
+                  ? ""
+                  : candidates.get(
+                      Math.floorMod(nextNodeIndex.getAndIncrement(), candidates.size())),
+              listener);
         }
         String peerAddress = routes.peerAddresses().get(address);
-        return peerAddress == null ? publicConnector.openConnection(address, listener) : peerConnector.openConnection(peerAddress, listener);
+        return peerAddress == null
+            ? publicConnector.openConnection(address, listener)
+            : peerConnector.openConnection(peerAddress, listener);
       }
 
       @Override

@@ -1,7 +1,4 @@
 package io.chainlog.node.peer;
-import io.chainlog.transport.security.CertificateRole;
-import io.chainlog.transport.security.CredentialVerdict;
-import io.netty.channel.WriteBufferWaterMark;
 
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
@@ -14,11 +11,14 @@ import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.transport.FrameDecoder;
 import io.chainlog.transport.Sockets;
+import io.chainlog.transport.security.CertificateRole;
+import io.chainlog.transport.security.CredentialVerdict;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +40,7 @@ public final class PeerAcceptor {
   private static final long COPY_PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MIN_READ_BYTES = 32 << 10;
   private static final int MAX_READ_BYTES = 512 << 10;
-private static final int MAX_UNSENT_VERDICT_BYTES = 16 << 20;
+  private static final int MAX_UNSENT_VERDICT_BYTES = 16 << 20;
 
   /** Initialized on first use, so that no holder starts with {@code liveness-connections=false}. */
   private static final class ProcessHolders {
@@ -76,11 +76,13 @@ private static final int MAX_UNSENT_VERDICT_BYTES = 16 << 20;
   }
 
   /** {@code clientInitializer} takes over the connections that speak the client protocol. */
-public void startListening(Consumer<Channel> clientInitializer) throws IOException {
+  public void startListening(Consumer<Channel> clientInitializer) throws IOException {
     runtime
         .sockets()
         .listenForMembers(
-            runtime.config().peerAddress(), runtime.backgroundLoop(), channel -> initializeChannel(channel, clientInitializer));
+            runtime.config().peerAddress(),
+            runtime.backgroundLoop(),
+            channel -> initializeChannel(channel, clientInitializer));
   }
 
   private void initializeChannel(Channel channel, Consumer<Channel> clientInitializer) {
@@ -97,15 +99,20 @@ public void startListening(Consumer<Channel> clientInitializer) throws IOExcepti
                 },
                 HANDSHAKE_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS);
-    channel.pipeline().addLast(new ProtocolSelector(_ -> awaitHandshake(channel, timeout), _ -> {
- timeout.cancel(false);
- clientInitializer.accept(channel);
- }));
- runtime.instrumentation().initializeChannel(channel, RemoteKind.NODE);
- }
+    channel
+        .pipeline()
+        .addLast(
+            new ProtocolSelector(
+                _ -> awaitHandshake(channel, timeout),
+                _ -> {
+                  timeout.cancel(false);
+                  clientInitializer.accept(channel);
+                }));
+    runtime.instrumentation().initializeChannel(channel, RemoteKind.NODE);
+  }
 
- private void awaitHandshake(Channel channel, Future<?> timeout) {
- channel
+  private void awaitHandshake(Channel channel, Future<?> timeout) {
+    channel
         .pipeline()
         .addLast(
             new FrameDecoder(
@@ -114,7 +121,8 @@ public void startListening(Consumer<Channel> clientInitializer) throws IOExcepti
                   if (!timeout.cancel(false)) {
                     throw new MalformedDataException("frame precedes the reply to the handshake");
                   }
-                  handleHandshake(channel, input, frameBytes); }));
+                  handleHandshake(channel, input, frameBytes);
+                }));
   }
 
   private void handleHandshake(Channel channel, ByteBuf input, int frameBytes) {
@@ -133,10 +141,11 @@ public void startListening(Consumer<Channel> clientInitializer) throws IOExcepti
     } else if (!handshake.receiver().equals(runtime.identity())) {
       refuseConnection(channel, "the process at this address is not " + handshake.receiver());
     } else if (handshake.purpose() == Purpose.CREDENTIALS) {
- answerCredentialQuestions(channel);
- } else if (CertificateRole.getRemoteRole(channel) == CertificateRole.GATEWAY) {
- refuseConnection(channel, "a gateway's certificate does not allow purpose=" + handshake.purpose());
- } else if (LivenessLink.PURPOSES.contains(handshake.purpose())) {
+      answerCredentialQuestions(channel);
+    } else if (CertificateRole.getRemoteRole(channel) == CertificateRole.GATEWAY) {
+      refuseConnection(
+          channel, "a gateway's certificate does not allow purpose=" + handshake.purpose());
+    } else if (LivenessLink.PURPOSES.contains(handshake.purpose())) {
       holdConnection(channel, LivenessLink.PURPOSES.indexOf(handshake.purpose()));
     } else if (handshake.purpose() == Purpose.COPY) {
       Sockets.moveChannel(
@@ -162,16 +171,30 @@ public void startListening(Consumer<Channel> clientInitializer) throws IOExcepti
   }
 
   private void answerCredentialQuestions(Channel channel) {
- channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_UNSENT_VERDICT_BYTES, MAX_UNSENT_VERDICT_BYTES));
- channel.pipeline().get(FrameDecoder.class).replaceHandler(CredentialVerdict.MAX_FRAME_BYTES, (input, frameBytes) -> {
- if (!channel.isWritable()) { throw new MalformedDataException("the gateway does not read its verdicts"); }
- var verdict = CredentialVerdict.answerQuestion(input, frameBytes, runtime.sockets().getSecurity());
- var _ = channel.writeAndFlush(verdict.encodeVerdict(channel.alloc().buffer(/* initialCapacity= */ 32)));
- });
- var _ = sendReply(channel, "");
- }
+    channel
+        .config()
+        .setWriteBufferWaterMark(
+            new WriteBufferWaterMark(MAX_UNSENT_VERDICT_BYTES, MAX_UNSENT_VERDICT_BYTES));
+    channel
+        .pipeline()
+        .get(FrameDecoder.class)
+        .replaceHandler(
+            CredentialVerdict.MAX_FRAME_BYTES,
+            (input, frameBytes) -> {
+              if (!channel.isWritable()) {
+                throw new MalformedDataException("the gateway does not read its verdicts");
+              }
+              var verdict =
+                  CredentialVerdict.answerQuestion(
+                      input, frameBytes, runtime.sockets().getSecurity());
+              var _ =
+                  channel.writeAndFlush(
+                      verdict.encodeVerdict(channel.alloc().buffer(/* initialCapacity= */ 32)));
+            });
+    var _ = sendReply(channel, "");
+  }
 
- private void observeCopyProgress(Channel channel, NodeIdentity sender) {
+  private void observeCopyProgress(Channel channel, NodeIdentity sender) {
     var lastReportNanos = new AtomicLong(System.nanoTime());
     channel
         .pipeline()

@@ -1,4 +1,5 @@
 package io.chainlog.node.peer;
+
 import io.chainlog.cluster.peer.PeerHandshake;
 import io.chainlog.transport.FrameDecoder;
 import io.netty.buffer.ByteBuf;
@@ -25,7 +26,8 @@ final class ProtocolSelector extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     if (input.readableBytes() >= PeerHandshake.PREFIX_BYTES) {
-      (PeerHandshake.isHandshake(input) ? peerInitializer : clientInitializer).accept(context.channel());
+      (PeerHandshake.isHandshake(input) ? peerInitializer : clientInitializer)
+          .accept(context.channel());
       context.pipeline().remove(this);
     }
   }

@@ -1,6 +1,6 @@
 package io.chainlog.node.runtime;
-import io.chainlog.cluster.NodeIdentity;
 
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.kafka.KafkaConfig;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.protocol.EntryFormat;
@@ -12,7 +12,6 @@ import io.chainlog.transport.security.SecurityConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +60,6 @@ public record NodeConfig(
 
   private static final Duration MAX_ROUND_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_CLIENT_THREAD_COUNT = 64;
-  
 
   public NodeConfig {
     NodeIdentity.checkId("node", nodeId);

@@ -1,12 +1,9 @@
 package io.chainlog.node.client;
-import io.chainlog.transport.security.CertificateRole;
-import java.lang.reflect.Proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.node.TestLoops;
 import io.chainlog.node.runtime.NodeLoop;
-import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.ProtocolOptions;
@@ -15,6 +12,7 @@ import io.chainlog.protocol.Response;
 import io.chainlog.protocol.ResponseCodec;
 import io.chainlog.transport.InputBudget;
 import io.chainlog.transport.metrics.EventCounts;
+import io.chainlog.transport.security.CertificateRole;
 import io.chainlog.transport.security.Credential;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -22,6 +20,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -51,8 +50,28 @@ class ClientLoopTest {
   private final TransitBudget transitBudget = new TransitBudget(1);
   private final ClientLoop loop =
       new ClientLoop(
-          new ClientPort("node", CertificateRole.MEMBER, null, 0, 0, null, null, null, null, null, null, new EventCounts<>(ErrorCode.class)), nodeLoop,
- new RequestDispatcher((ClientBackend) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ClientBackend.class}, (_, _, _) -> TestLoops.createLoop()), false, null),
+          new ClientPort(
+              "node",
+              CertificateRole.MEMBER,
+              null,
+              0,
+              0,
+              null,
+              null,
+              null,
+              null,
+              null,
+              null,
+              new EventCounts<>(ErrorCode.class)),
+          nodeLoop,
+          new RequestDispatcher(
+              (ClientBackend)
+                  Proxy.newProxyInstance(
+                      getClass().getClassLoader(),
+                      new Class<?>[] {ClientBackend.class},
+                      (_, _, _) -> TestLoops.createLoop()),
+              false,
+              null),
           transitBudget,
           new InputBudget(1),
           new ResponseBudget(nodeUnsentBytes, NODE_LIMIT_BYTES, /* loopCount= */ 1024),

@@ -12,6 +12,7 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.cluster.admin.GatewayStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.launcher.AdminClient;
@@ -43,6 +44,7 @@ final class ChainlogCluster implements TargetCluster {
   private long statusRequestCount;
   private int failureCount;
   private @Nullable Long previousCopyLimit;
+  private @Nullable RemoteGatewayCpu remoteGatewayCpu;
 
   ChainlogCluster(Endpoint endpoint, @Nullable LocalCluster localCluster) {
     this.endpoint = endpoint;
@@ -56,6 +58,7 @@ final class ChainlogCluster implements TargetCluster {
                         new ChainlogProcess(
                             process,
                             localCluster.getControllers().contains(process),
+                            localCluster.getGateways().contains(process),
                             localCluster.getSite(process),
                             endpoint.settings().get(ChainlogDriver.CA_FILE)))
                 .toList();
@@ -101,6 +104,9 @@ final class ChainlogCluster implements TargetCluster {
       Thread.sleep(200);
       status = admin.fetchStatus();
     }
+    if (size.gateways() > 0) {
+      selectGateways(status, size.gateways(), shard);
+    }
     // Another shard may already be preloading.
     if (shard.count() == 1 && listLogs(status).stream().anyMatch(log -> log.commitOffset() > 0)) {
       if (!workload.allowsExistingEntries()) {
@@ -137,6 +143,11 @@ final class ChainlogCluster implements TargetCluster {
   }
 
   @Override
+  public double fetchRemoteGatewayCpuS() {
+    return remoteGatewayCpu == null ? 0 : remoteGatewayCpu.fetchCpuS();
+  }
+
+  @Override
   public ObservedTopic fetchState() {
     // The first request and every third after a failure get the long timeout, for a busy machine.
     ChainlogClient client =
@@ -159,6 +170,25 @@ final class ChainlogCluster implements TargetCluster {
       } else if (previousCopyLimit != null) {
         setCopyLimit(previousCopyLimit);
       }
+    }
+  }
+
+  /** Only the appenders use them. Readers and the checks go to the nodes. */
+  private void selectGateways(ClusterStatus status, int expectedCount, Shard shard) {
+    if (status.gateways().size() != expectedCount) {
+      throw new IllegalArgumentException(
+          "the workload has cluster.gateways=%d, but the cluster has %d"
+              .formatted(expectedCount, status.gateways().size()));
+    }
+    endpoint =
+        endpoint.withSetting(
+            ChainlogDriver.GATEWAY_BOOTSTRAP,
+            status.gateways().stream()
+                .map(GatewayStatus::address)
+                .collect(Collectors.joining(",")));
+    if (localCluster == null && shard.index() == 0) {
+      remoteGatewayCpu =
+          new RemoteGatewayCpu(status.gateways(), ChainlogDriver.createOptions(endpoint).build());
     }
   }
 

@@ -14,12 +14,13 @@ import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.ReadResult;
 import io.chainlog.client.StartPosition;
+import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
 import io.chainlog.protocol.ErrorCode;
+import java.io.Reader;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,12 +42,15 @@ public final class ChainlogDriver implements Driver {
 
   static final String CREDENTIAL_FILE = "credential_file";
 
+  static final String GATEWAY_BOOTSTRAP = "gateway_bootstrap";
+
   private static final String BASE_OFFSETS = "base_offsets";
 
   /** The generator's own windows bound the memory, so the client never refuses for lack of it. */
   private static final int BUFFER_BYTES = 1 << 30;
 
   private final ClientRuntime runtime;
+  private final ClientOptions appenderOptions;
   private final String topic;
 
   /** By log, the entries that precede the run, which sees offsets relative to them. */
@@ -61,19 +65,24 @@ public final class ChainlogDriver implements Driver {
         Arrays.stream(endpoint.settings().getOrDefault(BASE_OFFSETS, "0").split(","))
             .mapToLong(Long::parseLong)
             .toArray();
-    this.runtime =
-        ClientRuntime.start(
-            createOptions(endpoint)
-                .setThreadCount(threadCount)
-                .setAppendTimeout(ClientOptions.UNLIMITED_TIMEOUT)
-                .setBufferBytes(BUFFER_BYTES)
-                .build());
+    this.runtime = ClientRuntime.start(createLoadOptions(endpoint, threadCount));
+    String appenderBootstrap =
+        endpoint.settings().getOrDefault(GATEWAY_BOOTSTRAP, endpoint.bootstrap());
+    this.appenderOptions =
+        createLoadOptions(new Endpoint(appenderBootstrap, topic, endpoint.settings()), threadCount);
+  }
+
+  private static ClientOptions createLoadOptions(Endpoint endpoint, int threadCount) {
+    return createOptions(endpoint)
+        .setThreadCount(threadCount)
+        .setAppendTimeout(ClientOptions.UNLIMITED_TIMEOUT)
+        .setBufferBytes(BUFFER_BYTES)
+        .build();
   }
 
   static Endpoint addBaseOffsets(Endpoint endpoint, LongStream offsets) {
-    var settings = new HashMap<>(endpoint.settings());
-    settings.put(BASE_OFFSETS, offsets.mapToObj(Long::toString).collect(Collectors.joining(",")));
-    return new Endpoint(endpoint.bootstrap(), endpoint.topic(), settings);
+    return endpoint.withSetting(
+        BASE_OFFSETS, offsets.mapToObj(Long::toString).collect(Collectors.joining(",")));
   }
 
   static ClientOptions.Builder createOptions(Endpoint endpoint) {
@@ -97,7 +106,8 @@ public final class ChainlogDriver implements Driver {
   @Override
   public Appender createAppender(int threadIndex, int clientIndex) {
     return new Client(
-        runtime.createIsolatedClient(EntryIds.formatClientId(clientIndex), threadIndex));
+        runtime.createIsolatedClient(
+            EntryIds.formatClientId(clientIndex), threadIndex, appenderOptions));
   }
 
   @Override

@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A process of the launcher as a target of faults. */
 record ChainlogProcess(
-    LocalProcess process, boolean isController, String getSite, @Nullable String caFile)
+    LocalProcess process,
+    boolean isController,
+    boolean isGateway,
+    String getSite,
+    @Nullable String caFile)
     implements TargetProcess {
   private static final int READY_TIMEOUT_MS = 1000;
 

@@ -89,6 +89,7 @@ public final class ChainlogSystem implements TargetSystem {
             .setControllerCount(size.controllers())
             .setLogCount(size.logs())
             .setChainLength(size.chainLength())
+            .setGatewayCount(size.gateways())
             .setSites(size.sites())
             .setSecure(size.tls());
     if (!size.standbys()) {
@@ -137,6 +138,13 @@ public final class ChainlogSystem implements TargetSystem {
         throw new IllegalArgumentException(
             "faults has the action %s, which needs a local cluster; with --bootstrap only reconnect_clients is possible"
                 .formatted(fault.action().getKey()));
+      }
+      if (workload.cluster().gateways() > 0
+          && !fault.action().appliesToGateways()
+          && fault.formatTargets().contains("site:")) {
+        throw new IllegalArgumentException(
+            "faults has %s with the target %s, which includes gateways; expected kill, stop, pause or stutter"
+                .formatted(fault.action().getKey(), fault.formatTargets()));
       }
       if ((fault.action() == Action.SLOW_DISK
               || fault.action() == Action.FULL_DISK

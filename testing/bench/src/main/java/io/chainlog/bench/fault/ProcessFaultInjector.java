@@ -253,7 +253,9 @@ public final class ProcessFaultInjector implements AutoCloseable {
    * snapshot.
    */
   private List<TargetProcess> listCandidates(Fault fault) {
-    return processes.stream().filter(process -> fault.maySelect(process.isController())).toList();
+    return processes.stream()
+        .filter(process -> !process.isGateway() && fault.maySelect(process.isController()))
+        .toList();
   }
 
   private void runTogether(List<TargetProcess> targets, ProcessAction action)

@@ -54,7 +54,9 @@ final class TargetResolver {
         processes.stream()
             .filter(
                 other ->
-                    other.isController() == target.isController() && other.findPid().isPresent())
+                    other.isController() == target.isController()
+                        && other.isGateway() == target.isGateway()
+                        && other.findPid().isPresent())
             .filter(other -> !exemptIds.contains(other.getId()) && !result.contains(other))
             .findFirst()
             .ifPresent(result::add);
@@ -83,7 +85,9 @@ final class TargetResolver {
           drawProcess(
               findProcesses(
                   state.chains().stream().flatMap(item -> item.members().stream()).toList()));
-      case NODE_ALL -> processes.stream().filter(process -> !process.isController()).toList();
+      case NODE_ALL -> processes.stream().filter(TargetProcess::isNode).toList();
+      case GATEWAY_RANDOM -> drawProcess(listGateways());
+      case GATEWAY_ALL -> listGateways();
       case CONTROLLER_LEADER -> findProcesses(List.of(state.leaderId()));
       case CONTROLLER_FOLLOWER -> drawProcess(listFollowers());
       case CONTROLLER_MAJORITY -> {
@@ -99,6 +103,10 @@ final class TargetResolver {
               .flatMap(leader -> listSite(leader.getSite()).stream())
               .toList();
     };
+  }
+
+  private List<TargetProcess> listGateways() {
+    return processes.stream().filter(TargetProcess::isGateway).toList();
   }
 
   private List<TargetProcess> listSite(String site) {

@@ -2,6 +2,7 @@ package io.chainlog.bench.monitor;
 
 import io.chainlog.bench.report.ResourceSample;
 import io.chainlog.bench.report.ResourceSample.Usage;
+import io.chainlog.bench.system.TargetCluster;
 import io.chainlog.bench.system.TargetProcess;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /** Samples CPU time, memory, threads and descriptors of the local processes from {@code /proc}. */
 public final class ResourceSampler {
@@ -26,25 +28,26 @@ public final class ResourceSampler {
   private static final int THREAD_COUNT = 17;
   private static final int RSS_PAGES = 21;
 
-  private final List<TargetProcess> processes;
+  private final TargetCluster cluster;
   private final List<Long> generatorPids;
   private final ClusterMonitor monitor;
   private final Group nodes = new Group();
   private final Group controllers = new Group();
+  private final Group gateways = new Group();
   private final Group generators = new Group();
   private final List<ResourceSample> samples = new ArrayList<>();
 
-  public ResourceSampler(
-      List<TargetProcess> processes, List<Long> generatorPids, ClusterMonitor monitor) {
-    this.processes = processes;
+  public ResourceSampler(TargetCluster cluster, List<Long> generatorPids, ClusterMonitor monitor) {
+    this.cluster = cluster;
     this.generatorPids = generatorPids;
     this.monitor = monitor;
   }
 
   public void takeSample() {
     double timeS = Math.round(monitor.getClock().getTimeNanos() / 1e6) / 1e3;
-    Usage nodeUsage = nodes.sampleProcesses(listPids(false));
-    Usage controllerUsage = controllers.sampleProcesses(listPids(true));
+    Usage nodeUsage = nodes.sampleProcesses(listPids(TargetProcess::isNode));
+    Usage controllerUsage = controllers.sampleProcesses(listPids(TargetProcess::isController));
+    gateways.sampleProcesses(listPids(TargetProcess::isGateway));
     generators.sampleProcesses(generatorPids);
     samples.add(
         new ResourceSample(
@@ -54,16 +57,17 @@ public final class ResourceSampler {
             generators.getCpuS(),
             monitor.getRequestCount(),
             nodeUsage,
-            controllerUsage));
+            controllerUsage,
+            gateways.getCpuS() + cluster.fetchRemoteGatewayCpuS()));
   }
 
   public List<ResourceSample> getSamples() {
     return samples;
   }
 
-  private List<Long> listPids(boolean controller) {
-    return processes.stream()
-        .filter(process -> process.isController() == controller)
+  private List<Long> listPids(Predicate<TargetProcess> hasRole) {
+    return cluster.getProcesses().stream()
+        .filter(hasRole)
         .flatMap(process -> process.findPid().stream())
         .toList();
   }

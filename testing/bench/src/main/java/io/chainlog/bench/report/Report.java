@@ -49,7 +49,8 @@ public record Report(
       long unansweredReads,
       long clientResends,
       Percentiles generatorDelayMs,
-      double generatorCpuCores) {}
+      double generatorCpuCores,
+      @Nullable Double gatewayCpuUsPerAppend) {}
 
   /** {@code target} lists several selectors with commas. */
   public record Fault(

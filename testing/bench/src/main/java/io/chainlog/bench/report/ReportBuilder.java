@@ -109,7 +109,9 @@ public final class ReportBuilder {
             .orElse(0);
     boolean local = rssMib > 0;
     double controllerCores = computeRate(phase, ResourceSample::controllerCpuS);
-    double serverCores = controllerCores + computeRate(phase, ResourceSample::nodeCpuS);
+    double gatewayCores = computeRate(phase, ResourceSample::gatewayCpuS);
+    double serverCores =
+        controllerCores + gatewayCores + computeRate(phase, ResourceSample::nodeCpuS);
     Percentiles busiestLogAppendMs = total.getLogAppends(index, 0).getPercentiles();
     Map<Integer, Latencies> logAppends = total.logAppends.getOrDefault(index, Map.of());
     double[] logP99sMs =
@@ -148,7 +150,10 @@ public final class ReportBuilder {
         interval.unansweredReadCount,
         interval.resendCount,
         interval.generatorDelays.getPercentiles(),
-        roundFigure(computeRate(phase, ResourceSample::generatorCpuS)));
+        roundFigure(computeRate(phase, ResourceSample::generatorCpuS)),
+        gatewayCores > 0 && acknowledgedPerS > 0
+            ? roundFigure(gatewayCores * 1e6 / acknowledgedPerS)
+            : null);
   }
 
   private Report.Fault createFault(FaultOutcome outcome) {

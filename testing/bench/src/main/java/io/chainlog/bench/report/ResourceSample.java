@@ -11,7 +11,8 @@ public record ResourceSample(
     double generatorCpuS,
     long controllerRequests,
     Usage node,
-    Usage controller) {
+    Usage controller,
+    double gatewayCpuS) {
 
   /** The size of a process. */
   public record Usage(long rssMib, int threads, int descriptors) {

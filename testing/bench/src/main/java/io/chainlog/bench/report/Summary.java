@@ -59,6 +59,13 @@ public final class Summary {
           Objects.toString(phase.nodeRssMibMax(), "-"),
           phase.unnecessaryRemovals());
     }
+    for (Report.Phase phase : phases) {
+      if (phase.gatewayCpuUsPerAppend() != null) {
+        addLine(
+            "%s: the gateways use %s us of CPU for each append",
+            phase.name(), formatFigure(phase.gatewayCpuUsPerAppend()));
+      }
+    }
   }
 
   private void addFaults(List<Report.Fault> faults) {

@@ -109,7 +109,7 @@ public final class BenchRun {
         monitor.startPolls();
       }
       injector.startSchedule();
-      var sampler = new ResourceSampler(cluster.getProcesses(), generators.getPids(), monitor);
+      var sampler = new ResourceSampler(cluster, generators.getPids(), monitor);
       watchPhases(
           clock,
           progress,

@@ -1,5 +1,6 @@
 package io.chainlog.bench.system;
 
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -7,4 +8,10 @@ import java.util.Map;
  *
  * @param settings interpreted by the {@link TargetSystem}
  */
-public record Endpoint(String bootstrap, String topic, Map<String, String> settings) {}
+public record Endpoint(String bootstrap, String topic, Map<String, String> settings) {
+  public Endpoint withSetting(String key, String value) {
+    var nextSettings = new HashMap<>(settings);
+    nextSettings.put(key, value);
+    return new Endpoint(bootstrap, topic, nextSettings);
+  }
+}

@@ -12,6 +12,11 @@ public interface TargetCluster extends AutoCloseable {
   /** Returns the processes that the run started, which is none for a remote cluster. */
   List<TargetProcess> getProcesses();
 
+  /** Returns the CPU time that the gateways of a remote cluster have used, or 0. */
+  default double fetchRemoteGatewayCpuS() {
+    return 0;
+  }
+
   /** Blocks for a bounded time, and throws if no controller answers. */
   ObservedTopic fetchState();
 

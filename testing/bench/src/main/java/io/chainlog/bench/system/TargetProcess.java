@@ -3,11 +3,19 @@ package io.chainlog.bench.system;
 import java.nio.file.Path;
 import java.util.Optional;
 
-/** A local node or controller, across its restarts. */
+/** A local node, controller or gateway, across its restarts. */
 public interface TargetProcess {
   String getId();
 
   boolean isController();
+
+  default boolean isGateway() {
+    return false;
+  }
+
+  default boolean isNode() {
+    return !isController() && !isGateway();
+  }
 
   /** Returns the site label, or an empty string. */
   default String getSite() {

@@ -42,6 +42,11 @@ public record Fault(
       return this == KILL || this == STOP || this == WIPE || this == ROLLBACK;
     }
 
+    /** A gateway has no disk, and its sockets are not instrumented. */
+    public boolean appliesToGateways() {
+      return this == KILL || this == STOP || this == PAUSE || this == STUTTER;
+    }
+
     public String getKey() {
       return JsonFields.formatKey(this);
     }

@@ -50,7 +50,7 @@ final class FaultParser {
     return new Fault(
         atS,
         action,
-        action == Action.RECONNECT_CLIENTS ? List.of() : readTargets(fields),
+        action == Action.RECONNECT_CLIENTS ? List.of() : readTargets(fields, action),
         readDuration(fields, action),
         action == Action.ROLLBACK
             ? fields.getRequiredNumber("age_s", 0, WorkloadParser.MAX_SECONDS)
@@ -74,20 +74,24 @@ final class FaultParser {
     return durationS;
   }
 
-  private List<FaultTarget> readTargets(JsonFields fields) {
+  private List<FaultTarget> readTargets(JsonFields fields, Action action) {
     var targets = new ArrayList<FaultTarget>();
     for (String text : fields.getStrings("target", List.of("middle:hottest"))) {
       FaultTarget target = FaultTarget.parseTarget(text, cluster.logs());
       fields.require(
           "target",
           target != null,
-          ("head|middle|tail|syncing|chain:L with L hottest, random or 0 to %d, node:random|all,"
+          ("head|middle|tail|syncing|chain:L with L hottest, random or 0 to %d, node|gateway:random|all,"
                   + " controller:leader|follower|majority|all or site:NAME|leader")
               .formatted(cluster.logs() - 1));
       fields.require(
           "target",
           isKnownSite(Objects.requireNonNull(target)),
           "a site of cluster.sites " + cluster.sites());
+      fields.require(
+          "target",
+          !target.selectsGateways() || (cluster.gateways() > 0 && action.appliesToGateways()),
+          "no gateway, unless cluster.gateways is set and the action is kill, stop, pause or stutter");
       targets.add(target);
     }
     return List.copyOf(targets);

@@ -16,7 +16,7 @@ public record FaultTarget(String text, Kind kind, int log) {
   private static final Pattern LOG_SELECTOR =
       Pattern.compile("(head|middle|tail|syncing|chain):(hottest|random|[0-9]{1,9})");
   private static final Pattern PROCESS_SELECTOR =
-      Pattern.compile("node:(random|all)|controller:(leader|follower|majority|all)");
+      Pattern.compile("(node|gateway):(random|all)|controller:(leader|follower|majority|all)");
 
   private static final String SITE_PREFIX = "site:";
 
@@ -28,6 +28,8 @@ public record FaultTarget(String text, Kind kind, int log) {
     CHAIN,
     NODE_RANDOM,
     NODE_ALL,
+    GATEWAY_RANDOM,
+    GATEWAY_ALL,
     CONTROLLER_LEADER,
     CONTROLLER_FOLLOWER,
     CONTROLLER_MAJORITY,
@@ -63,7 +65,12 @@ public record FaultTarget(String text, Kind kind, int log) {
   }
 
   boolean maySelect(boolean controllers) {
-    return text.startsWith(SITE_PREFIX) || text.startsWith("controller:") == controllers;
+    return text.startsWith(SITE_PREFIX)
+        || (!selectsGateways() && text.startsWith("controller:") == controllers);
+  }
+
+  boolean selectsGateways() {
+    return kind == Kind.GATEWAY_RANDOM || kind == Kind.GATEWAY_ALL;
   }
 
   private static Kind parseKind(String name) {

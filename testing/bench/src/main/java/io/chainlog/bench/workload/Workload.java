@@ -38,7 +38,8 @@ public record Workload(
       int chainLength,
       boolean tls,
       boolean standbys,
-      List<String> sites) {}
+      List<String> sites,
+      int gateways) {}
 
   /** Payload bytes stored before the first phase, in entries of {@code entryBytes}. */
   public record Preload(long hottestBytes, long eachBytes, int entryBytes) {

@@ -122,6 +122,7 @@ public final class WorkloadParser {
     var knownIds = new HashSet<String>();
     IntStream.range(0, cluster.nodes()).forEach(index -> knownIds.add("node-" + index));
     IntStream.range(0, cluster.controllers()).forEach(index -> knownIds.add("controller-" + index));
+    IntStream.range(0, cluster.gateways()).forEach(index -> knownIds.add("gateway-" + index));
     List<String> ids = fields.getStrings(key, List.of());
     fields.require(
         key,
@@ -139,7 +140,8 @@ public final class WorkloadParser {
         fields.getInt("chain_length", 3, 1, nodes),
         fields.getBoolean("tls", false),
         fields.getBoolean("standbys", true),
-        fields.getStrings("sites", List.of()));
+        fields.getStrings("sites", List.of()),
+        fields.getInt("gateways", 0, 0, 1024));
   }
 
   private static Preload readPreload(JsonFields fields) {

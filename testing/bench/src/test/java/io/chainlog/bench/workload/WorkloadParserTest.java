@@ -21,7 +21,7 @@ class WorkloadParserTest {
     Workload workload = WorkloadParser.parseWorkload("{}");
 
     assertThat(workload.cluster())
-        .isEqualTo(new Workload.ClusterSize(6, 3, 64, 3, false, true, List.of()));
+        .isEqualTo(new Workload.ClusterSize(6, 3, 64, 3, false, true, List.of(), 0));
     assertThat(workload.clients())
         .isEqualTo(new Workload.Clients(1000, 1, 1, 0, Workload.RequestIdOrder.SEQUENTIAL, 0, 0));
     assertThat(workload.readers()).isEqualTo(new Workload.Readers(3, 0, 0, 100, 100));

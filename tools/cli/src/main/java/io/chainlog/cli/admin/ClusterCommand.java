@@ -32,7 +32,12 @@ import picocli.CommandLine.Parameters;
 @Command(description = "Start and stop a local cluster; inspect and balance any cluster.")
 public final class ClusterCommand {
   record Started(
-      String bootstrap, String dir, String http, String kafkaBootstrap, String archive) {}
+      String bootstrap,
+      String dir,
+      String http,
+      String kafkaBootstrap,
+      String archive,
+      String gatewayBootstrap) {}
 
   record Stopped(String dir, long stoppedProcesses) {}
 
@@ -71,6 +76,9 @@ public final class ClusterCommand {
         description = "Logs of the topic 'default'. Default: 4.")
     @Nullable Integer logCount;
 
+    @Option(names = "--gateways", paramLabel = "COUNT", description = "Default: none.")
+    @Nullable Integer gatewayCount;
+
     @Option(names = "--chain-length", paramLabel = "COUNT", description = "Default: 3.")
     @Nullable Integer chainLength;
 
@@ -104,6 +112,7 @@ public final class ClusterCommand {
         LocalClusterOptions.createBuilder(directory.getDirectory())
             .setNodeCount(shape.nodeCount)
             .setControllerCount(shape.controllerCount)
+            .setGatewayCount(shape.gatewayCount)
             .setLogCount(shape.logCount)
             .setChainLength(shape.chainLength)
             .setBasePort(shape.basePort)
@@ -123,12 +132,16 @@ public final class ClusterCommand {
             cluster.getDirectory().toString(),
             scheme + cluster.getNodes().getFirst().getHttpAddress(),
             String.join(",", cluster.getKafkaBootstrap()),
-            shape.hasArchive ? cluster.startArchive() : "");
+            shape.hasArchive ? cluster.startArchive() : "",
+            String.join(",", cluster.getGatewayBootstrap()));
     output.printResult(
         started,
         () ->
             Stream.of(
                     "Bootstrap:   " + started.bootstrap(),
+                    started.gatewayBootstrap().isEmpty()
+                        ? ""
+                        : "Gateways:    " + started.gatewayBootstrap(),
                     "Kafka:       " + started.kafkaBootstrap(),
                     "Directory:   " + started.dir(),
                     "HTTP API:    " + started.http(),

@@ -21,6 +21,8 @@ final class StatusJson {
         cluster -> {
           addProcesses(json.get("nodes"), cluster.getNodes());
           addProcesses(json.get("controllers"), cluster.getControllers());
+          addProcesses(json.path("gateways"), cluster.getGateways());
+          json.path("gateways").forEach(gateway -> ((ObjectNode) gateway).remove("data_dir"));
         });
     return json;
   }

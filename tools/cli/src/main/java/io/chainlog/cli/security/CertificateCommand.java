@@ -1,7 +1,7 @@
 package io.chainlog.cli.security;
-import io.chainlog.transport.security.CertificateRole;
 
 import io.chainlog.cli.support.OutputOptions;
+import io.chainlog.transport.security.CertificateRole;
 import io.chainlog.transport.security.ClusterAuthority;
 import io.chainlog.transport.security.SecurityFiles;
 import java.io.IOException;
@@ -40,7 +40,8 @@ public final class CertificateCommand {
               paramLabel = "HOST",
               split = ",",
               required = true,
-              description = "Names, *.wildcards or IP addresses at which clients reach the servers.")
+              description =
+                  "Names, *.wildcards or IP addresses at which clients reach the servers.")
           List<String> hosts,
       @Option(
               names = "--valid-for",
@@ -48,13 +49,21 @@ public final class CertificateCommand {
               defaultValue = "365d",
               description = "Default: 365d.")
           Duration validity,
-@Option(names = "--gateway", description = "Write a gateway's directory, which cannot replicate or sign credentials.") boolean gateway,
+      @Option(
+              names = "--gateway",
+              description =
+                  "Write a gateway's directory, which cannot replicate or sign credentials.")
+          boolean gateway,
       @Mixin OutputOptions output)
       throws IOException {
     boolean isNewAuthority =
         !Files.exists(authorityDirectory.resolve(SecurityFiles.CA_CERTIFICATE));
     ClusterAuthority authority = ClusterAuthority.createOrOpenAuthority(authorityDirectory);
-    authority.writeDirectory(memberDirectory, gateway ? CertificateRole.GATEWAY : CertificateRole.MEMBER, hosts, validity);
+    authority.writeDirectory(
+        memberDirectory,
+        gateway ? CertificateRole.GATEWAY : CertificateRole.MEMBER,
+        hosts,
+        validity);
     Path caFile = authority.getCaCertificateFile();
     output.printResult(
         new Created(
@@ -68,7 +77,9 @@ public final class CertificateCommand {
                         ? "Created a NEW authority in %s. No existing cluster accepts its files; to renew, give that cluster's --authority."
                         : "Signed by the existing authority in %s.")
                     .formatted(authorityDirectory.toAbsolutePath()),
-                (gateway ? "For gateways:              " : "For nodes and controllers: ") + "--security-dir " + memberDirectory,
+                (gateway ? "For gateways:              " : "For nodes and controllers: ")
+                    + "--security-dir "
+                    + memberDirectory,
                 "For clients:               --ca-file " + caFile));
   }
 }

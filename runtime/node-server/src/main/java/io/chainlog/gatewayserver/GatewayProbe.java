@@ -1,0 +1,80 @@
+package io.chainlog.gatewayserver;
+
+import io.chainlog.gateway.GatewayCounts;
+import io.chainlog.http.monitoring.MetricSet;
+import io.chainlog.http.monitoring.ProcessProbe;
+import io.chainlog.node.client.ClientListener;
+import io.chainlog.node.client.ClientPort;
+import io.chainlog.replication.ChainTable;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Reads a gateway's state for monitoring. Each answer needs every one of its loops. */
+record GatewayProbe(
+    GatewayControl control,
+    ClientPort port,
+    ClientListener listener,
+    Consumer<MetricSet> kafkaMetrics)
+    implements ProcessProbe {
+  @Override
+  public CompletableFuture<String> findWaitReason() {
+    return fetchCounts().thenApplyAsync(_ -> control.findWaitReason(), control.getLoop());
+  }
+
+  @Override
+  public String getReadyMetricName() {
+    return "gateway_ready";
+  }
+
+  @Override
+  public CompletableFuture<MetricSet> collectMetrics() {
+    return fetchCounts().thenApplyAsync(this::createMetrics, control.getLoop());
+  }
+
+  private CompletableFuture<List<GatewayCounts>> fetchCounts() {
+    List<CompletableFuture<GatewayCounts>> counts =
+        control.getBackends().stream().map(GatewayBackend::fetchCounts).toList();
+    return CompletableFuture.allOf(counts.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> counts.stream().map(CompletableFuture::resultNow).toList());
+  }
+
+  private MetricSet createMetrics(List<GatewayCounts> counts) {
+    ChainTable table = control.getFollower().getTable();
+    var metrics = new MetricSet();
+    metrics.addGauge(
+        "gateway_table_version", "Version of the gateway's chain table.", table.getVersion());
+    metrics.addGauge(
+        "gateway_registered_gateways", "Gateways in the chain table.", table.getGateways().size());
+    metrics.addGauge(
+        "gateway_client_connections", "Open client connections.", listener.getConnectionCount());
+    metrics.addCounters(
+        "gateway_refusals", "Refused requests of the native protocol.", "code", port.refusals());
+    metrics.addCounter(
+        "gateway_appends",
+        "Appends from native clients.",
+        counts.stream().mapToLong(GatewayCounts::appendCount).sum());
+    metrics.addCounter(
+        "gateway_repeated_appends",
+        "Appends that the gateway has sent again.",
+        counts.stream().mapToLong(GatewayCounts::repeatCount).sum());
+    metrics.addCounter(
+        "gateway_link_writes",
+        "Writes to nodes and other gateways.",
+        counts.stream().mapToLong(GatewayCounts::flushCount).sum());
+    metrics.addCounter(
+        "gateway_takeovers",
+        "Clients that were moved away from a failed gateway.",
+        counts.stream().mapToLong(GatewayCounts::takeoverCount).sum());
+    metrics.addGauge(
+        "gateway_held_bytes",
+        "Memory of the unanswered appends.",
+        counts.stream().mapToLong(GatewayCounts::heldBytes).sum());
+    metrics.addGauge(
+        "gateway_unreachable_nodes",
+        "Members and standbys that do not answer the gateway.",
+        counts.stream().mapToInt(GatewayCounts::unreachableNodeCount).max().orElse(0));
+    kafkaMetrics.accept(metrics);
+    return metrics;
+  }
+}

@@ -1,0 +1,27 @@
+package io.chainlog.server;
+
+import io.chainlog.gatewayserver.GatewayConfig;
+import io.chainlog.gatewayserver.GatewayServer;
+import io.chainlog.node.runtime.NodeInstrumentation;
+import java.io.IOException;
+
+/** Runs a gateway from a configuration file. */
+public final class GatewayMain {
+  private GatewayMain() {}
+
+  public static void main(String[] arguments) {
+    ServerProcess.runMain(
+        arguments, file -> runGateway(GatewaySettings.createSettings().addFile(file)));
+  }
+
+  /** Runs the gateway until a signal or a failure ends the process. */
+  public static void runGateway(Settings settings) throws IOException {
+    GatewayConfig config = GatewaySettings.createConfig(settings);
+    NativeLibraries.warnIfUnavailable();
+    GatewayServer server =
+        ServerProcess.startUnlessSignalled(
+            () -> GatewayServer.startServer(config, NodeInstrumentation.NONE));
+    server.beginService();
+    ServerProcess.runUntilSignal(server, server::awaitTermination);
+  }
+}

@@ -1,0 +1,70 @@
+package io.chainlog.server;
+
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.gatewayserver.GatewayConfig;
+import io.chainlog.node.runtime.NodeConfig;
+import io.chainlog.transport.security.SecurityConfig;
+import java.time.Duration;
+import java.util.List;
+
+/** The configuration keys of a gateway. */
+public final class GatewaySettings {
+  private static final Setting SECURITY_DIRECTORY =
+      new Setting(
+          CommonSettings.SECURITY_DIRECTORY.key(),
+          "DIR",
+          "Directory from 'certificate create --gateway'. Turns on TLS and credentials.");
+  private static final Setting ROUND_INTERVAL =
+      new Setting(
+          "round-interval",
+          "DURATION",
+          "Time between polls of the sockets under load. Default: 0ms");
+
+  private GatewaySettings() {}
+
+  /** Returns empty settings that accept a gateway's keys. */
+  public static Settings createSettings() {
+    return new Settings(
+        List.of(
+            CommonSettings.ID,
+            ListenerSettings.CONTROLLERS,
+            ListenerSettings.CLIENT_ADDRESS,
+            ListenerSettings.PEER_ADDRESS,
+            ListenerSettings.HTTP_ADDRESS,
+            ListenerSettings.KAFKA_ADDRESS,
+            ListenerSettings.ADVERTISED_CLIENT_ADDRESS,
+            ListenerSettings.ADVERTISED_PEER_ADDRESS,
+            ListenerSettings.ADVERTISED_HTTP_ADDRESS,
+            ListenerSettings.ADVERTISED_KAFKA_ADDRESS,
+            CommonSettings.SITE,
+            SECURITY_DIRECTORY,
+            CommonSettings.INSECURE,
+            CommonSettings.SKIP_WARM_UP,
+            ListenerSettings.KAFKA_ALLOW_NON_IDEMPOTENT,
+            ListenerSettings.KAFKA_ALLOW_ANY_PARTITION,
+            ListenerSettings.MAX_PAYLOAD,
+            ListenerSettings.CLIENT_THREADS,
+            ROUND_INTERVAL),
+        "CHAINLOG_GATEWAY_");
+  }
+
+  static GatewayConfig createConfig(Settings settings) {
+    SecurityConfig security = CommonSettings.createSecurityConfig(settings);
+    var listeners = new ListenerSettings(settings, security);
+    return new GatewayConfig(
+        settings.getValue(CommonSettings.ID, id -> NodeIdentity.checkId("gateway", id)),
+        listeners.readControllerAddresses(),
+        listeners.readClientAddress(),
+        listeners.readPeerAddress(),
+        listeners.readHttpAddress(),
+        listeners.readKafkaConfig(),
+        CommonSettings.readSite(settings),
+        security,
+        listeners.readMaxPayloadBytes(),
+        listeners.readClientThreadCount().orElseGet(GatewayConfig::getDefaultClientThreadCount),
+        settings
+            .findValue(
+                ROUND_INTERVAL, text -> NodeConfig.checkRoundInterval(Units.parseDuration(text)))
+            .orElse(Duration.ZERO));
+  }
+}
