@@ -20,6 +20,7 @@ import io.chainlog.kafka.server.ApiTable;
 import io.chainlog.kafka.server.KafkaListener;
 import io.chainlog.kafka.server.KafkaMetrics;
 import io.chainlog.kafka.server.MemoryGate;
+import io.chainlog.kafka.server.ProduceScheduler;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.EventLoopGroup;
@@ -54,6 +55,12 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** A node's port for Kafka clients. It serves them through the native client. */
 public final class KafkaGateway implements AutoCloseable {
+  /**
+   * Converted batches count twice, so this is what a head admits to one log. More would only queue
+   * in front of light requests, or be refused by the head.
+   */
+  private static final long MAX_PRODUCE_MEMORY_BYTES = 16 << 20;
+
   private final EventLoopGroup group = EventLoops.createGroup("kafka", 1);
   private final KafkaMetrics metrics = new KafkaMetrics();
   private final KafkaConfig config;
@@ -68,7 +75,7 @@ public final class KafkaGateway implements AutoCloseable {
     this.config = config;
     this.cluster = new ClusterAccess(group.next(), clientSupplier, viewSupplier);
     long heapBytes = MemoryBudget.getProcessBudget().getBytes(MemoryBudget.Part.KAFKA);
-    produceMemory = new MemoryGate(heapBytes / 2);
+    produceMemory = new MemoryGate(Math.min(heapBytes / 2, MAX_PRODUCE_MEMORY_BYTES));
     fetchMemory = new MemoryGate(heapBytes / 2);
   }
 
@@ -78,7 +85,9 @@ public final class KafkaGateway implements AutoCloseable {
     addDataApis(apis);
     addTopicApis(apis, new TopicApis(topicAdmin));
     addGroupApis(apis, new GroupCoordinator(cluster, topicAdmin, metrics));
-    new KafkaListener(apis, cluster, security, produceMemory, metrics, maxConnectionCount)
+    var scheduler =
+        new ProduceScheduler(cluster.loop(), produceMemory, ProduceApi::estimateEntryBytes);
+    new KafkaListener(apis, cluster, security, scheduler, metrics, maxConnectionCount)
         .startListening(config.address());
   }
 

@@ -10,6 +10,7 @@ import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.MemoryGate;
 import io.chainlog.kafka.server.Principal;
+import io.chainlog.kafka.server.ProduceScheduler;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.EntryGroups;
@@ -99,6 +100,26 @@ public final class ProduceApi {
             : response.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code()));
   }
 
+  /**
+   * Returns about the size of the request's entries, or of a part of them that exceeds {@link
+   * ProduceScheduler#MAX_LIGHT_BYTES}. It decompresses no more than that.
+   */
+  public static long estimateEntryBytes(ProduceRequestData request) {
+    long byteCount = 0;
+    for (TopicProduceData topic : request.topicData()) {
+      for (PartitionProduceData partition : topic.partitionData()) {
+        byteCount += PARTITION_OVERHEAD_BYTES;
+        if (byteCount < ProduceScheduler.MAX_LIGHT_BYTES
+            && partition.records() instanceof MemoryRecords records) {
+          byteCount +=
+              ProducedBatch.estimateEntryBytes(
+                  records, (int) (ProduceScheduler.MAX_LIGHT_BYTES - byteCount));
+        }
+      }
+    }
+    return byteCount;
+  }
+
   public CompletableFuture<ProduceResponseData> produceRecords(
       KafkaExchange exchange, ProduceRequestData request) {
     requestBytes = 0;
@@ -107,6 +128,7 @@ public final class ProduceApi {
     var topics =
         Results.mapAll(
             request.topicData(), topic -> produceToTopic(exchange, topic, request.acks()));
+    exchange.setEntryBytes(requestBytes);
     exchange.holdMemory(
         memory,
         deferredBytes

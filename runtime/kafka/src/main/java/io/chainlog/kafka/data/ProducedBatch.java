@@ -17,6 +17,9 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** The one record batch of a partition in a Produce request. Methods throw {@link ApiException}. */
 final class ProducedBatch {
+  /** About what the header and the client id of an entry add to its record. */
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
   private final DefaultRecordBatch header;
   private final ByteBuffer records;
   private final boolean keepsTimestamps;
@@ -48,6 +51,21 @@ final class ProducedBatch {
         header,
         bytes.position(bytes.position() + DefaultRecordBatch.RECORD_BATCH_OVERHEAD),
         keepsTimestamps);
+  }
+
+  /**
+   * Returns about the size of the entries, or {@code maxBytes + 1} if they are larger or invalid.
+   */
+  static long estimateEntryBytes(MemoryRecords input, int maxBytes) {
+    try {
+      ProducedBatch batch = parseBatch(input, /* keepsTimestamps= */ false);
+      return Decompressor.decompressRecords(batch.header.compressionType(), batch.records, maxBytes)
+              .remaining()
+          + (long) batch.header.countOrNull() * ENTRY_OVERHEAD_BYTES;
+    } catch (IOException | RuntimeException _) {
+      // The conversion reports the cause.
+      return maxBytes + 1L;
+    }
   }
 
   DefaultRecordBatch getHeader() {

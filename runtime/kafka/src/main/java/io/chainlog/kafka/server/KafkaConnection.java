@@ -9,6 +9,7 @@ import io.chainlog.transport.InputBudget;
 import io.chainlog.transport.security.AuthenticationException;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -50,7 +52,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
       ClusterAccess cluster,
       SecurityContext security,
       InputBudget inputBudget,
-      MemoryGate produceMemory,
+      ProduceScheduler produceScheduler,
       MemoryGate outputMemory,
       KafkaMetrics metrics) {}
 
@@ -59,6 +61,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   private final SaslAuthenticator authenticator;
   private final InputBudget.Account inputAccount;
   private final ResponseQueue responses;
+  private final ProduceScheduler.Account produceAccount;
   private final long connectNanos = System.nanoTime();
 
   /** Whether a whole frame waits for earlier requests, for memory or for the cluster view. */
@@ -80,6 +83,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     this.shared = shared;
     authenticator = new SaslAuthenticator(shared.security());
     inputAccount = shared.inputBudget().openAccount(this);
+    produceAccount = shared.produceScheduler().openAccount(this::endWait);
     responses =
         new ResponseQueue(channel, shared.metrics(), shared.outputMemory(), this::resumeReading);
   }
@@ -208,7 +212,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
         input.getShort(input.readerIndex() + KafkaCodec.LENGTH_BYTES) == ApiKeys.PRODUCE.id;
     checkFrameBytes(frameBytes, isProduce);
     boolean isComplete = input.readableBytes() - KafkaCodec.LENGTH_BYTES >= frameBytes;
-    ClusterView view = isComplete ? prepareRequest(isProduce) : null;
+    ClusterView view = isComplete ? prepareRequest(input, frameBytes, isProduce) : null;
     if (view == null) {
       hasWaitingFrame = isComplete;
       if (frameBytes > MAX_UNAUTHENTICATED_FRAME_BYTES) {
@@ -240,26 +244,40 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   }
 
   /** Returns the view with which the next request can start, or null if it must wait. */
-  private @Nullable ClusterView prepareRequest(boolean isProduce) {
+  private @Nullable ClusterView prepareRequest(ByteBuf input, int frameBytes, boolean isProduce) {
     int maxUnfinishedCount = isProduce && wasLastRequestProduce ? MAX_CONCURRENT_PRODUCE_COUNT : 1;
     if (isResumeRegistered || responses.getUnfinishedCount() >= maxUnfinishedCount) {
       return null;
     }
-    Runnable resume =
-        () -> {
-          isResumeRegistered = false;
-          resumeReading();
-        };
     CompletableFuture<ClusterView> view = shared.cluster().getView();
+    Principal principal = authenticator.getPrincipal();
     if (!view.isDone()) {
-      var _ = view.whenCompleteAsync((_, _) -> resume.run(), channel.eventLoop());
-    } else if (isProduce && !shared.produceMemory().isOpen()) {
-      shared.produceMemory().runWhenOpen(resume);
-    } else {
+      var _ = view.whenCompleteAsync((_, _) -> endWait(), channel.eventLoop());
+    } else if (!isProduce
+        || principal == null
+        || produceAccount.requestTurn(
+            principal.credential().id(), () -> estimateEntryBytes(input, frameBytes))) {
       return view.join();
     }
     isResumeRegistered = true;
     return null;
+  }
+
+  private void endWait() {
+    isResumeRegistered = false;
+    resumeReading();
+  }
+
+  private long estimateEntryBytes(ByteBuf input, int frameBytes) {
+    if (frameBytes > ProduceScheduler.MAX_LIGHT_BYTES) {
+      return frameBytes;
+    }
+    byte[] frame =
+        ByteBufUtil.getBytes(input, input.readerIndex() + KafkaCodec.LENGTH_BYTES, frameBytes);
+    return shared
+        .produceScheduler()
+        .estimateEntryBytes(
+            (ProduceRequestData) KafkaCodec.decodeRequest(ByteBuffer.wrap(frame)).body());
   }
 
   private void startRequest(ByteBuffer frame, ClusterView view) throws AuthenticationException {
@@ -309,6 +327,10 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
               throw new AuthenticationException("this cluster requires security.protocol=SASL_SSL");
           case ApiMessage body -> shared.apis().handleRequest(exchange, body);
         };
+    if (apiKey == ApiKeys.PRODUCE.id) {
+      Runnable release = produceAccount.recordRequest(exchange.getEntryBytes());
+      var _ = response.whenCompleteAsync((_, _) -> release.run(), channel.eventLoop());
+    }
     responses.addResponse(exchange, request, response);
   }
 

@@ -33,6 +33,7 @@ public final class KafkaExchange {
   private boolean mayWaitWithoutControllers;
   private @Nullable MemoryGate gate;
   private long heldBytes;
+  private long entryBytes;
   private final Set<LogName> namedLogs = ConcurrentHashMap.newKeySet();
   private final Set<LogName> ledLogs = new HashSet<>();
   private final long startNanos = System.nanoTime();
@@ -117,6 +118,15 @@ public final class KafkaExchange {
     gate = memoryGate;
     heldBytes = byteCount;
     memoryGate.addBytes(addedBytes);
+  }
+
+  /** Records the size of a Produce request after its conversion. */
+  public void setEntryBytes(long byteCount) {
+    entryBytes = byteCount;
+  }
+
+  long getEntryBytes() {
+    return entryBytes;
   }
 
   public ClientProfile getProfile() {

@@ -31,7 +31,7 @@ public final class KafkaListener {
       ApiTable apis,
       ClusterAccess cluster,
       SecurityContext security,
-      MemoryGate produceMemory,
+      ProduceScheduler produceScheduler,
       KafkaMetrics metrics,
       int maxConnectionCount) {
     long directBytes = MemoryBudget.getProcessBudget().getPartialInputBytes();
@@ -41,7 +41,7 @@ public final class KafkaListener {
             cluster,
             security,
             new InputBudget(directBytes),
-            produceMemory,
+            produceScheduler,
             new MemoryGate(directBytes),
             metrics);
     this.maxConnectionCount = maxConnectionCount;
