@@ -3,6 +3,7 @@ package io.chainlog.server;
 import io.chainlog.gatewayserver.GatewayConfig;
 import io.chainlog.gatewayserver.GatewayServer;
 import io.chainlog.node.runtime.NodeInstrumentation;
+import io.chainlog.server.warmup.WarmUp;
 import java.io.IOException;
 
 /** Runs a gateway from a configuration file. */
@@ -21,7 +22,12 @@ public final class GatewayMain {
     GatewayServer server =
         ServerProcess.startUnlessSignalled(
             () -> GatewayServer.startServer(config, NodeInstrumentation.NONE));
-    server.beginService();
+    if (settings.isEnabled(CommonSettings.SKIP_WARM_UP)) {
+      server.beginService();
+    } else {
+      WarmUp.startNodeWarmUp(
+          config.security().isEnabled(), /* livenessConnections= */ false, server::beginService);
+    }
     ServerProcess.runUntilSignal(server, server::awaitTermination);
   }
 }

@@ -3,6 +3,9 @@ package io.chainlog.node.warmup;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.ClusterTime;
+import io.chainlog.cluster.GatewayDescriptor;
+import io.chainlog.cluster.GatewayList;
+import io.chainlog.cluster.GatewayPoll;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
@@ -39,6 +42,7 @@ public class ScriptedController implements AutoCloseable {
 
   private final Map<String, Poll> polls = new ConcurrentHashMap<>();
   private final Map<Channel, Poll> pollsByChannel = new ConcurrentHashMap<>();
+  private final Map<Channel, GatewayPoll> gatewayPolls = new ConcurrentHashMap<>();
   private final EventLoopGroup group = EventLoops.createGroup("controller", 1);
   private final List<Socket> portReservations = new ArrayList<>();
   private final ListenAddress address = reserveAddress();
@@ -74,6 +78,11 @@ public class ScriptedController implements AutoCloseable {
     return polls;
   }
 
+  /** Returns the gateways that the next {@link #publishChain} lists. */
+  public List<GatewayDescriptor> listGateways() {
+    return gatewayPolls.values().stream().map(GatewayPoll::gateway).distinct().toList();
+  }
+
   /** Starts a new epoch of every log, on the processes that last polled with these node ids. */
   public void publishChain(List<String> memberIds, List<String> learnerIds) {
     long version = table == null ? 1 : table.version() + 1;
@@ -100,7 +109,17 @@ public class ScriptedController implements AutoCloseable {
     List<NodeDescriptor> nodes = polls.values().stream().map(Poll::node).toList();
     table =
         new TableUpdate(
-            0, version, nodes, topics, chains, List.of(getAddress()), 0, 0, List.of(), null);
+            0,
+            version,
+            nodes,
+            topics,
+            chains,
+            List.of(getAddress()),
+            0,
+            0,
+            List.of(),
+            null,
+            listGateways().isEmpty() ? null : new GatewayList(listGateways()));
     pushReplies();
   }
 
@@ -132,6 +151,9 @@ public class ScriptedController implements AutoCloseable {
       polls.put(poll.node().identity().nodeId(), poll);
       pollsByChannel.put(channel, poll);
       answerPoll(channel, poll);
+    } else if (message instanceof ControlMessage.GatewayPollRequest(GatewayPoll poll)) {
+      gatewayPolls.put(channel, poll);
+      answerGatewayPoll(channel, poll);
     }
   }
 
@@ -150,17 +172,29 @@ public class ScriptedController implements AutoCloseable {
 
   private void pushReplies() {
     group.execute(() -> pollsByChannel.forEach(this::answerPoll));
+    group.execute(() -> gatewayPolls.forEach(this::answerGatewayPoll));
   }
 
   private void answerPoll(Channel channel, Poll poll) {
-    long incarnation = poll.node().identity().incarnation();
-    String reason = nodeRejections.getOrDefault(poll.node().identity().nodeId(), rejection);
+    NodeIdentity identity = poll.node().identity();
+    sendReply(
+        channel,
+        identity.incarnation(),
+        poll.sequence(),
+        nodeRejections.getOrDefault(identity.nodeId(), rejection));
+  }
+
+  private void answerGatewayPoll(Channel channel, GatewayPoll poll) {
+    sendReply(channel, poll.gateway().incarnation(), poll.sequence(), rejection);
+  }
+
+  private void sendReply(Channel channel, long incarnation, long sequence, String reason) {
     PollReply reply =
         reason.isEmpty()
             ? new PollReply.Accepted(
                 CLUSTER_ID,
                 incarnation,
-                poll.sequence(),
+                sequence,
                 table,
                 new ClusterTime(System.currentTimeMillis(), 1),
                 table == null ? 0 : table.version())

@@ -2,6 +2,7 @@ package io.chainlog.server.warmup;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
+import io.chainlog.client.ClientOptions;
 import io.chainlog.client.ClientRuntime;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
@@ -79,12 +80,21 @@ final class NodeWarmUp implements SubscriptionListener {
     for (String nodeId : nodeIds) {
       cluster.startNode(nodeId);
     }
-    waitUntil("the nodes poll", () -> controller.getPolls().size() == nodeIds.size());
+    ClientOptions gatewayOptions = cluster.createClientOptions(cluster.startGateway());
+    waitUntil(
+        "the servers poll",
+        () ->
+            controller.getPolls().size() == nodeIds.size() && !controller.listGateways().isEmpty());
     controller.publishChain(nodeIds, List.of());
     ClientRuntime runtime = ClientRuntime.start(cluster.createClientOptions());
     try {
       for (int index = 0; index < CLIENT_COUNT; index++) {
-        clients.add(runtime.createClient("client-" + index));
+        // A head must have compiled both kinds of connection, or its first gateway deoptimizes it.
+        String clientId = "client-" + index;
+        clients.add(
+            index % 3 == 0
+                ? runtime.createIsolatedClient(clientId, /* loopIndex= */ 0, gatewayOptions)
+                : runtime.createClient(clientId));
       }
       ChainlogClient reader = runtime.createClient("reader");
       for (int index = 0; index < LOG_COUNT; index++) {

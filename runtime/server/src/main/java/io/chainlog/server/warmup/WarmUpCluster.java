@@ -2,6 +2,8 @@ package io.chainlog.server.warmup;
 
 import io.chainlog.client.ClientOptions;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.gatewayserver.GatewayConfig;
+import io.chainlog.gatewayserver.GatewayServer;
 import io.chainlog.node.NodeServer;
 import io.chainlog.node.runtime.NodeConfig;
 import io.chainlog.node.runtime.NodeInstrumentation;
@@ -11,6 +13,7 @@ import io.chainlog.storage.StorageOptions;
 import io.chainlog.storage.io.StorageDirectory;
 import io.chainlog.storage.memory.MemoryDirectory;
 import io.chainlog.transport.ListenAddress;
+import io.chainlog.transport.security.CertificateRole;
 import io.chainlog.transport.security.ClusterAuthority;
 import io.chainlog.transport.security.Permissions;
 import io.chainlog.transport.security.SecurityConfig;
@@ -23,8 +26,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Nodes in this process that keep their data in memory and listen on loopback. They share no
- * identity, key or state with the real node.
+ * Nodes and a gateway in this process that keep their data in memory and listen on loopback. They
+ * share no identity, key or state with the real node.
  */
 final class WarmUpCluster implements AutoCloseable {
   private static final Duration CERTIFICATE_VALIDITY = Duration.ofHours(1);
@@ -53,6 +56,7 @@ final class WarmUpCluster implements AutoCloseable {
   private final ScriptedController controller;
   private final List<NodeServer> servers = new ArrayList<>();
   private final List<String> clientAddresses = new ArrayList<>();
+  private @Nullable GatewayServer gateway;
 
   WarmUpCluster(Path directory, boolean secure, boolean livenessConnections, TopicDescriptor topic)
       throws IOException {
@@ -101,8 +105,38 @@ final class WarmUpCluster implements AutoCloseable {
     clientAddresses.add(clientAddress.advertised().toString());
   }
 
+  /** Returns its client address. */
+  String startGateway() throws IOException {
+    SecurityConfig gatewaySecurity = SecurityConfig.LOOPBACK_ONLY;
+    if (authority != null) {
+      Path gatewayDirectory = directory.resolve("gateway");
+      authority.writeDirectory(
+          gatewayDirectory, CertificateRole.GATEWAY, List.of("127.0.0.1"), CERTIFICATE_VALIDITY);
+      gatewaySecurity = new SecurityConfig(gatewayDirectory, false);
+    }
+    var config =
+        new GatewayConfig(
+            "gateway",
+            List.of(controller.getAddress()),
+            controller.reserveAddress(),
+            controller.reserveAddress(),
+            /* httpAddress= */ null,
+            /* kafka= */ null,
+            /* site= */ "",
+            gatewaySecurity,
+            NodeConfig.DEFAULT_MAX_PAYLOAD_BYTES,
+            /* clientThreadCount= */ 1,
+            /* roundInterval= */ Duration.ZERO);
+    gateway = GatewayServer.startServer(config, NodeInstrumentation.NONE);
+    return config.clientAddress().advertised().toString();
+  }
+
   ClientOptions createClientOptions() throws IOException {
-    var options = ClientOptions.builder(String.join(",", clientAddresses)).setThreadCount(1);
+    return createClientOptions(String.join(",", clientAddresses));
+  }
+
+  ClientOptions createClientOptions(String bootstrap) throws IOException {
+    var options = ClientOptions.builder(bootstrap).setThreadCount(1);
     if (authority != null) {
       options
           .setTrustedCertificates(authority.getCaCertificateFile())
@@ -115,6 +149,9 @@ final class WarmUpCluster implements AutoCloseable {
   @Override
   public void close() {
     controller.rejectNodes("the warm-up has ended");
+    if (gateway != null) {
+      gateway.close();
+    }
     servers.forEach(NodeServer::close);
     controller.close();
     security.close();
