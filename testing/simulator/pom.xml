@@ -32,6 +32,11 @@
     </dependency>
     <dependency>
       <groupId>io.chainlog</groupId>
+      <artifactId>chainlog-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.chainlog</groupId>
       <artifactId>chainlog-archive</artifactId>
       <version>${project.version}</version>
     </dependency>

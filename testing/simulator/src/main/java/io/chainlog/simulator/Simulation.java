@@ -40,6 +40,9 @@ public final class Simulation {
   /** Multiples of this start at the previous cluster version, unless they have an archive. */
   private static final int UPGRADE_SEED_PERIOD = 7;
 
+  /** Clients use gateways in one of this many seeds, unless those have an archive or an upgrade. */
+  private static final int GATEWAY_SEED_PERIOD = 5;
+
   private Simulation() {}
 
   /** Runs {@code seed}, and writes a line for each message and fault to {@code traceOutput}. */
@@ -56,7 +59,10 @@ public final class Simulation {
     }
     Throwable failure = null;
     try (var archive = new ArchiveWorkload(cluster)) {
-      runPhases(cluster, seed % ARCHIVE_SEED_PERIOD == 0 ? archive : null);
+      boolean hasArchive = seed % ARCHIVE_SEED_PERIOD == 0;
+      boolean hasGateways =
+          seed % GATEWAY_SEED_PERIOD == 1 && !hasArchive && seed % UPGRADE_SEED_PERIOD != 0;
+      runPhases(cluster, hasArchive ? archive : null, hasGateways);
     } catch (RuntimeException | Error thrown) {
       failure = thrown;
     }
@@ -77,7 +83,8 @@ public final class Simulation {
         failure);
   }
 
-  private static void runPhases(SimulatedCluster cluster, @Nullable ArchiveWorkload archive) {
+  private static void runPhases(
+      SimulatedCluster cluster, @Nullable ArchiveWorkload archive, boolean hasGateways) {
     EventLoop loop = cluster.getLoop();
     if (loop.drawChance(0.5)) {
       cluster.setMinimumFailureTimeoutNanos(EventLoop.convertMillis(loop.drawLogUniform(2, 100)));
@@ -103,6 +110,13 @@ public final class Simulation {
           .waitUntil(archive::isEnabled, () -> "the archive was not set");
     }
 
+    if (hasGateways) {
+      // The smallest limits refuse a burst of appends.
+      cluster.setGatewayHeldBytes(loop.drawLogUniform(8 << 10, 8 << 20));
+      for (int count = loop.getRandom().nextInt(1, 4); count > 0; count--) {
+        cluster.addGateway();
+      }
+    }
     if (loop.drawChance(0.5)) {
       loop.runFor(WARM_UP_NANOS);
     }

@@ -8,6 +8,7 @@ import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DeclaredEpochs;
 import io.chainlog.replication.DroppedAppends;
+import io.chainlog.replication.ForwardedStreams;
 import io.chainlog.simulator.invariant.SentRequest;
 import io.chainlog.simulator.runtime.Network;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client's TCP connection to a node. The invariants check every response that the node writes.
  */
-public final class ClientLink implements ClientConnection {
+public final class ClientLink implements ClientConnection, SimulatedConnection {
   private static final String SYN = "syn";
   private static final String CLOSE = "close";
   private static final int RESPONSE_LIMIT_BYTES = 1 << 20;
@@ -31,6 +32,7 @@ public final class ClientLink implements ClientConnection {
   private final DroppedAppends droppedAppends = new DroppedAppends();
   private final AppendLoad appendLoad = new AppendLoad();
   private final DeclaredEpochs declaredEpochs = new DeclaredEpochs();
+  private final @Nullable ForwardedStreams forwardedStreams;
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final Consumer<Response> responseHandler;
@@ -44,6 +46,9 @@ public final class ClientLink implements ClientConnection {
   private boolean closedAtClient;
   private boolean closedAtNode;
 
+  /** Only a gateway is told the generation, because no simulated log id is reused. */
+  private long topicGeneration;
+
   public ClientLink(
       SimulatedCluster cluster,
       String clientMachine,
@@ -52,12 +57,15 @@ public final class ClientLink implements ClientConnection {
       Runnable closeHandler) {
     this.cluster = cluster;
     this.node = node;
+    this.forwardedStreams =
+        SimulatedCluster.isGateway(clientMachine) ? new ForwardedStreams(this) : null;
     this.responseHandler = responseHandler;
     this.closeHandler = closeHandler;
     this.requests = cluster.getNetwork().openChannel(clientMachine, node.getName());
     this.responses = cluster.getNetwork().openChannel(node.getName(), clientMachine);
   }
 
+  @Override
   public boolean isClosed() {
     return closedAtClient;
   }
@@ -66,6 +74,7 @@ public final class ClientLink implements ClientConnection {
    * Under a {@link CostModel}, holds the requests until the node's kernel has answered a SYN, so a
    * socket that is closed earlier costs the node nothing. Otherwise a connection needs no SYN.
    */
+  @Override
   public void connectSocket(Runnable connectHandler) {
     if (cluster.findCostModel() == null) {
       return;
@@ -91,6 +100,7 @@ public final class ClientLink implements ClientConnection {
         });
   }
 
+  @Override
   public void sendRequest(Request request) {
     if (closedAtClient) {
       return;
@@ -99,17 +109,11 @@ public final class ClientLink implements ClientConnection {
       requestsBeforeConnect.add(request);
       return;
     }
-    SentRequest sent = cluster.getChecker().recordRequest(request);
-    if (sent != null
-        && !(request instanceof Request.GrantCredit
-            || request instanceof Request.Unsubscribe
-            || request instanceof Request.DeclareStream)) {
-      sentRequests.put(request.correlationId(), sent);
-    }
+    cluster.getChecker().recordRequest(request, sentRequests);
     requests.sendReliably(request, () -> deliverRequest(request));
   }
 
-  /** Closes the client's end. Requests in flight still arrive. */
+  @Override
   public void closeConnection() {
     closedAtClient = true;
     requests.sendReliably(
@@ -122,7 +126,7 @@ public final class ClientLink implements ClientConnection {
         });
   }
 
-  /** Breaks the connection, so that the client loses the responses in flight. */
+  @Override
   public void resetConnection() {
     if (!closedAtClient) {
       closeConnection();
@@ -151,6 +155,11 @@ public final class ClientLink implements ClientConnection {
   @Override
   public DeclaredEpochs getDeclaredEpochs() {
     return declaredEpochs;
+  }
+
+  @Override
+  public @Nullable ForwardedStreams findForwardedStreams() {
+    return forwardedStreams;
   }
 
   @Override
@@ -184,6 +193,16 @@ public final class ClientLink implements ClientConnection {
   }
 
   private void handleRequest(NodeProcess process, Request request) {
+    if (forwardedStreams != null) {
+      long currentGeneration = process.getCore().getTable().getTopicGeneration();
+      if (request instanceof Request.Hello) {
+        topicGeneration = currentGeneration;
+      } else if (closedAtNode || topicGeneration != currentGeneration) {
+        closeAtNode(process);
+        sendReset();
+        return;
+      }
+    }
     switch (request) {
       case Request.Hello hello -> {
         long connectionId = cluster.getLoop().getRandom().nextLong() | 1;
@@ -194,7 +213,7 @@ public final class ClientLink implements ClientConnection {
                 process.getStore().getClusterId(),
                 node.getName(),
                 EntryFormat.MAX_PAYLOAD_BYTES,
-                0,
+                topicGeneration,
                 hello.options().selectKnownOptions(),
                 connectionId));
       }

@@ -194,11 +194,21 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
   public void sendPoll(String controllerAddress, Poll poll) {
     PollLink link = pollLinks.get(controllerAddress);
     if (link == null || link.isClosed()) {
-      link = new PollLink(cluster, this, controllerAddress);
+      var poller =
+          new PollLink.Poller(
+              node.getName(),
+              runtime,
+              reply -> submitTask(() -> core.handlePollReply(controllerAddress, reply)),
+              () -> submitTask(() -> core.handleControllerDisconnect(controllerAddress)));
+      link = new PollLink(cluster, poller, controllerAddress);
       pollLinks.put(controllerAddress, link);
     }
     PollLink openLink = link;
-    queueOutput(() -> openLink.sendPoll(cluster.filterPoll(poll)));
+    queueOutput(
+        () -> {
+          cluster.getVersions().checkStore(store);
+          openLink.sendPoll(cluster.filterPoll(poll));
+        });
   }
 
   @Override

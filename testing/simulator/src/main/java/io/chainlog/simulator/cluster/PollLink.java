@@ -1,19 +1,30 @@
 package io.chainlog.simulator.cluster;
 
+import io.chainlog.cluster.GatewayPoll;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.controller.session.PollConnection;
 import io.chainlog.controller.session.PollResponder;
 import io.chainlog.simulator.runtime.Network;
+import io.chainlog.simulator.runtime.SimulatedProcess;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A connection from a node process to the controller process that gets its first poll. */
+/**
+ * A connection from a node or gateway process to the controller process that gets its first poll.
+ */
 final class PollLink implements PollConnection {
   private static final String CLOSE = "close";
 
+  /** The polling process. The handlers pass their events to its thread. */
+  record Poller(
+      String machine,
+      SimulatedProcess runtime,
+      Consumer<PollReply> replyHandler,
+      Runnable closeHandler) {}
+
   private final SimulatedCluster cluster;
-  private final NodeProcess node;
-  private final String address;
+  private final Poller poller;
   private final SimulatedController controller;
   private final Network.Channel polls;
   private final Network.Channel replies;
@@ -21,15 +32,13 @@ final class PollLink implements PollConnection {
   private @Nullable PollResponder responder;
   private boolean closed;
 
-  PollLink(SimulatedCluster cluster, NodeProcess node, String address) {
+  PollLink(SimulatedCluster cluster, Poller poller, String address) {
     this.cluster = cluster;
-    this.node = node;
-    this.address = address;
+    this.poller = poller;
     this.controller = cluster.getConsensus().getController(SimulatedCluster.parseMachine(address));
-    String nodeName = node.getIdentity().nodeId();
-    this.polls = cluster.getNetwork().openChannel(nodeName, controller.getName());
-    this.replies = cluster.getNetwork().openChannel(controller.getName(), nodeName);
-    node.getRuntime().addExitListener(this::closeFromNode);
+    this.polls = cluster.getNetwork().openChannel(poller.machine(), controller.getName());
+    this.replies = cluster.getNetwork().openChannel(controller.getName(), poller.machine());
+    poller.runtime().addExitListener(this::closeFromNode);
   }
 
   boolean isClosed() {
@@ -38,8 +47,12 @@ final class PollLink implements PollConnection {
 
   void sendPoll(Poll poll) {
     cluster.getVersions().checkMessage(poll);
-    cluster.getVersions().checkStore(node.getStore());
-    polls.sendUnreliably(poll, () -> deliverPoll(poll));
+    polls.sendUnreliably(poll, () -> deliverPoll(process -> handlePoll(process, poll)));
+  }
+
+  void sendGatewayPoll(GatewayPoll poll) {
+    polls.sendUnreliably(
+        poll, () -> deliverPoll(process -> process.core().handleGatewayPoll(this, poll)));
   }
 
   @Override
@@ -51,8 +64,7 @@ final class PollLink implements PollConnection {
     if (reply instanceof PollReply.Accepted accepted && accepted.update() != null) {
       cluster.recordTableUpdate(accepted.update());
     }
-    replies.sendUnreliably(
-        reply, () -> node.submitTask(() -> node.getCore().handlePollReply(address, reply)));
+    replies.sendUnreliably(reply, () -> poller.replyHandler().accept(reply));
   }
 
   @Override
@@ -69,7 +81,7 @@ final class PollLink implements PollConnection {
     process.core().handlePoll(this, poll);
   }
 
-  private void deliverPoll(Poll poll) {
+  private void deliverPoll(Consumer<ControllerProcess> handler) {
     if (acceptor == null && !closed) {
       acceptor = controller.findProcess();
       if (acceptor != null) {
@@ -78,7 +90,7 @@ final class PollLink implements PollConnection {
     }
     ControllerProcess process = acceptor;
     if (process != null && process.runtime().isAlive()) {
-      process.runtime().deliverInput(() -> handlePoll(process, poll));
+      process.runtime().deliverInput(() -> handler.accept(process));
     } else if (controller.isPowered()) {
       closeFromController();
     }
@@ -90,7 +102,7 @@ final class PollLink implements PollConnection {
         () -> {
           if (!closed) {
             closed = true;
-            node.submitTask(() -> node.getCore().handleControllerDisconnect(address));
+            poller.closeHandler().run();
           }
         });
   }

@@ -6,6 +6,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.TableUpdate;
+import io.chainlog.protocol.Response;
 import io.chainlog.replication.health.FailureTimeouts;
 import io.chainlog.simulator.invariant.InvariantChecker;
 import io.chainlog.simulator.invariant.RareState;
@@ -15,6 +16,7 @@ import io.chainlog.simulator.runtime.Network;
 import io.chainlog.storage.StorageOptions;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +32,7 @@ public final class SimulatedCluster {
 
   static final String CONTROLLER_PREFIX = "controller";
   private static final String NODE_PREFIX = "node";
+  private static final String GATEWAY_PREFIX = "gateway";
 
   private final EventLoop loop;
   private final Network network;
@@ -37,6 +40,7 @@ public final class SimulatedCluster {
   private final InvariantChecker checker;
   private final ConsensusModel consensus;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final Map<String, SimulatedGateway> gatewaysByName = new LinkedHashMap<>();
   private final Map<String, SimulatedNode> nodesByName = new HashMap<>();
   private final TreeMap<Integer, ChainConfiguration> chains = new TreeMap<>();
   private final List<Consumer<ChainConfiguration>> epochListeners = new ArrayList<>();
@@ -44,6 +48,7 @@ public final class SimulatedCluster {
   private List<String> sites = List.of();
   private ClusterShape shape;
   private long tableVersion;
+  private long gatewayHeldBytes = 64 << 20;
   private @Nullable CostModel costModel;
   private @Nullable StorageOptions storageOptions;
   private long reservationStep = OffsetReservation.DEFAULT_STEP;
@@ -68,6 +73,10 @@ public final class SimulatedCluster {
 
   public static boolean isNode(String machine) {
     return machine.startsWith(NODE_PREFIX);
+  }
+
+  public static boolean isGateway(String machine) {
+    return machine.startsWith(GATEWAY_PREFIX);
   }
 
   public static boolean isController(String machine) {
@@ -99,6 +108,39 @@ public final class SimulatedCluster {
     nodesByName.put(node.getName(), node);
     node.startProcess();
     return node;
+  }
+
+  /** Starts a gateway on a new machine. Library clients that start afterwards use the gateways. */
+  public SimulatedGateway addGateway() {
+    var gateway = new SimulatedGateway(this, GATEWAY_PREFIX + gatewaysByName.size());
+    gatewaysByName.put(gateway.getName(), gateway);
+    gateway.startProcess();
+    return gateway;
+  }
+
+  public List<SimulatedGateway> getGateways() {
+    return List.copyOf(gatewaysByName.values());
+  }
+
+  /** Sets the memory for appends in the gateway processes that start afterwards. */
+  public void setGatewayHeldBytes(long byteCount) {
+    gatewayHeldBytes = byteCount;
+  }
+
+  long getGatewayHeldBytes() {
+    return gatewayHeldBytes;
+  }
+
+  /** Connects {@code clientMachine} to the node or gateway {@code server}. */
+  public SimulatedConnection openConnection(
+      String clientMachine,
+      String server,
+      Consumer<Response> responseHandler,
+      Runnable closeHandler) {
+    SimulatedGateway gateway = gatewaysByName.get(server);
+    return gateway != null
+        ? new DeviceLink(this, clientMachine, gateway, responseHandler, closeHandler)
+        : new ClientLink(this, clientMachine, getNode(server), responseHandler, closeHandler);
   }
 
   /** Sets the sites to which nodes and controllers belong in turn. Must precede their start. */

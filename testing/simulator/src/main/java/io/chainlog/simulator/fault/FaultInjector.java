@@ -45,6 +45,7 @@ public final class FaultInjector {
   private final Partitions partitions;
   private final DiskDamage damage;
   private final ControlPlaneFaults controlPlane;
+  private final GatewayFaults gatewayFaults;
   private final List<FaultKind> enabledKinds = new ArrayList<>();
 
   private final long meanGapNanos;
@@ -63,6 +64,7 @@ public final class FaultInjector {
     this.controlPlane = new ControlPlaneFaults(cluster, operator, timeline);
     this.targets = new FaultTargets(cluster, clientMachines);
     this.partitions = new Partitions(cluster, timeline, targets);
+    this.gatewayFaults = new GatewayFaults(cluster, timeline, targets, partitions);
     this.damage = new DiskDamage(cluster, operator, timeline, targets);
     double kindProbability = random.nextDouble(0.1, 0.6);
     while (enabledKinds.isEmpty()) {
@@ -118,6 +120,9 @@ public final class FaultInjector {
   }
 
   private void injectFault(FaultKind kind) {
+    if (!cluster.getGateways().isEmpty() && loop.drawChance(0.4)) {
+      gatewayFaults.injectFault();
+    }
     // A chain of one may have the only copy of an entry.
     if (cluster.getShape().minChainLength() == 1 && DATA_LOSS_KINDS.contains(kind)) {
       return;

@@ -17,7 +17,7 @@ final class AcknowledgedEntryPersists extends Invariant {
   }
 
   @Override
-  void checkResponse(ObservedNode node, SentRequest sent, Response response) {
+  void checkResponse(Object node, SentRequest sent, Response response) {
     if (sent.request() instanceof Request.Append append
         && response instanceof Response.Acknowledged acknowledged) {
       var key = RequestKey.parseKey(append.entry(), 0);

@@ -22,8 +22,11 @@ abstract class Invariant {
   void checkReplicaCommit(
       ObservedNode node, LogStore replica, ReferenceLog log, CommittedEntry entry) {}
 
-  /** Runs when {@code node} writes {@code response} to a client's connection. */
-  void checkResponse(ObservedNode node, SentRequest sent, Response response) {}
+  /**
+   * Runs when {@code node}, or a gateway in its place, writes {@code response} to a client's
+   * connection.
+   */
+  void checkResponse(Object node, SentRequest sent, Response response) {}
 
   @SuppressWarnings("AnnotateFormatMethod")
   final void requireThat(boolean condition, String format, @Nullable Object... arguments) {

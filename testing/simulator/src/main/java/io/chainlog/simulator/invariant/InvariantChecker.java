@@ -17,7 +17,6 @@ import io.chainlog.storage.LogStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Builds the reference logs from what the processes do, and checks P1 to P8 against them. */
 public final class InvariantChecker {
@@ -130,10 +129,13 @@ public final class InvariantChecker {
     }
   }
 
-  /** Records a request as the client sends it. The result is null unless it concerns a log. */
-  public @Nullable SentRequest recordRequest(Request request) {
-    if (!(request instanceof Request.LogRequest logRequest)) {
-      return null;
+  /** Records a request as the client sends it, and adds it if it awaits an answer about a log. */
+  public void recordRequest(Request request, Map<Integer, SentRequest> requestsByCorrelationId) {
+    if (!(request instanceof Request.LogRequest logRequest)
+        || request instanceof Request.GrantCredit
+        || request instanceof Request.Unsubscribe
+        || request instanceof Request.DeclareStream) {
+      return;
     }
     if (request instanceof Request.Append append) {
       quorum.recordAppend(append.logId(), RequestKey.parseKey(append.entry(), 0));
@@ -144,10 +146,11 @@ public final class InvariantChecker {
                   quorum.recordAppend(group.logId(), RequestKey.parseKey(group.entries(), index)));
     }
     ReferenceLog log = getLog(logRequest.logId());
-    return new SentRequest(logRequest, log, log.getCommitOffset());
+    requestsByCorrelationId.put(
+        request.correlationId(), new SentRequest(logRequest, log, log.getCommitOffset()));
   }
 
-  public void checkResponse(ObservedNode node, SentRequest sent, Response response) {
+  public void checkResponse(Object node, SentRequest sent, Response response) {
     invariants.forEach(invariant -> invariant.checkResponse(node, sent, response));
     rareStates.countResponse(sent, response);
   }

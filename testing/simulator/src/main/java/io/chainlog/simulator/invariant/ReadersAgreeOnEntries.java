@@ -25,7 +25,7 @@ final class ReadersAgreeOnEntries extends Invariant {
   }
 
   @Override
-  void checkResponse(ObservedNode node, SentRequest sent, Response response) {
+  void checkResponse(Object node, SentRequest sent, Response response) {
     long fromOffset =
         switch (sent.request()) {
           case Request.Read read -> read.fromOffset();

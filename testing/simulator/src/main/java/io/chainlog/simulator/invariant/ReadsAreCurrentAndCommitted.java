@@ -15,7 +15,7 @@ final class ReadsAreCurrentAndCommitted extends Invariant {
   }
 
   @Override
-  void checkResponse(ObservedNode node, SentRequest sent, Response response) {
+  void checkResponse(Object node, SentRequest sent, Response response) {
     boolean valid =
         switch (response) {
           case Response.Entries entries -> areValidEntries(sent, entries);

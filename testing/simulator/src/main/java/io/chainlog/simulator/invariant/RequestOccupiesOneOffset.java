@@ -27,7 +27,7 @@ final class RequestOccupiesOneOffset extends Invariant {
   }
 
   @Override
-  void checkResponse(ObservedNode node, SentRequest sent, Response response) {
+  void checkResponse(Object node, SentRequest sent, Response response) {
     if (sent.request() instanceof Request.AppendGroup group) {
       checkGroupResponse(node, group, response);
     }
@@ -63,7 +63,7 @@ final class RequestOccupiesOneOffset extends Invariant {
     }
   }
 
-  private void checkGroupResponse(ObservedNode node, Request.AppendGroup group, Response response) {
+  private void checkGroupResponse(Object node, Request.AppendGroup group, Response response) {
     var key = new GroupKey(group.logId(), ByteBuffer.wrap(group.entries()));
     if (response instanceof Response.Acknowledged) {
       acknowledgedGroups.add(key);

@@ -58,7 +58,10 @@ final class ReturningNodeCatchesUp extends Invariant {
   }
 
   @Override
-  void checkResponse(ObservedNode node, SentRequest sent, Response response) {
+  void checkResponse(Object server, SentRequest sent, Response response) {
+    if (!(server instanceof ObservedNode node)) {
+      return;
+    }
     boolean describesLog =
         response instanceof Response.Acknowledged
             || response instanceof Response.Entries

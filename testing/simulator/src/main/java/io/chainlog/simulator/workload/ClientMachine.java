@@ -9,8 +9,9 @@ import io.chainlog.client.core.ConnectionListener;
 import io.chainlog.client.core.CoreEnvironment;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
-import io.chainlog.simulator.cluster.ClientLink;
 import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedConnection;
+import io.chainlog.simulator.cluster.SimulatedGateway;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.SimulatedProcess;
 import java.time.Duration;
@@ -23,7 +24,7 @@ public final class ClientMachine {
   private final SimulatedCluster cluster;
   private final String name;
   private final ClientGroup group;
-  private final List<ClientLink> links = new ArrayList<>();
+  private final List<SimulatedConnection> links = new ArrayList<>();
   private int connectionCount;
   private long controlRequestCount;
 
@@ -32,8 +33,10 @@ public final class ClientMachine {
     this.name = name;
     var loop = cluster.getLoop();
     String bootstrap =
-        cluster.getNodes().stream()
-            .map(node -> SimulatedCluster.formatAddress(node.getName()))
+        (cluster.getGateways().isEmpty()
+                ? cluster.getNodes().stream().map(SimulatedNode::getName)
+                : cluster.getGateways().stream().map(SimulatedGateway::getName))
+            .map(SimulatedCluster::formatAddress)
             .collect(Collectors.joining(","));
     var options =
         ClientOptions.builder(bootstrap)
@@ -68,24 +71,22 @@ public final class ClientMachine {
   }
 
   public void resetAllConnections() {
-    List.copyOf(links).forEach(ClientLink::resetConnection);
-    links.removeIf(ClientLink::isClosed);
+    List.copyOf(links).forEach(SimulatedConnection::resetConnection);
+    links.removeIf(SimulatedConnection::isClosed);
   }
 
   void resetRandomConnection() {
-    links.removeIf(ClientLink::isClosed);
+    links.removeIf(SimulatedConnection::isClosed);
     if (!links.isEmpty()) {
       cluster.getLoop().drawElement(links).resetConnection();
     }
   }
 
   private Connection openConnection(String address, ConnectionListener listener) {
-    SimulatedNode node = cluster.getNode(SimulatedCluster.parseMachine(address));
-    var link =
-        new ClientLink(
-            cluster,
+    SimulatedConnection link =
+        cluster.openConnection(
             name,
-            node,
+            SimulatedCluster.parseMachine(address),
             listener::handleResponse,
             () -> listener.handleClose(new ChainlogException(ErrorCode.UNAVAILABLE, "reset")));
     links.add(link);

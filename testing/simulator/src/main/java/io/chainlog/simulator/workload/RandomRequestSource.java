@@ -41,17 +41,25 @@ final class RandomRequestSource {
     ChainConfiguration chain = loop.drawElement(cluster.getChains());
     ReferenceLog log = cluster.getChecker().getLog(chain.logId());
     List<SimulatedNode> members = cluster.getMembers(chain);
-    SimulatedNode anyNode = loop.drawElement(cluster.getNodes());
+    boolean usesGateway = !cluster.getGateways().isEmpty() && loop.drawChance(0.5);
+    String anyServer =
+        usesGateway
+            ? loop.drawElement(cluster.getGateways()).getName()
+            : loop.drawElement(cluster.getNodes()).getName();
     if (loop.drawChance(0.02)) {
-      client.closeConnection(anyNode);
+      client.closeConnection(anyServer);
     } else if (loop.drawChance(0.5)) {
-      sendAppend(members.isEmpty() || loop.drawChance(0.3) ? anyNode : members.getFirst(), log);
+      sendAppend(
+          usesGateway || members.isEmpty() || loop.drawChance(0.3)
+              ? anyServer
+              : members.getFirst().getName(),
+          log);
     } else {
-      client.sendRequest(anyNode, correlationId -> drawQuery(correlationId, log));
+      client.sendRequest(anyServer, correlationId -> drawQuery(correlationId, log));
     }
   }
 
-  private void sendAppend(SimulatedNode node, ReferenceLog log) {
+  private void sendAppend(String server, ReferenceLog log) {
     RequestKey key = drawKey(log);
     CommittedEntry original = log.findEntry(key);
     // Reuse of an id that is still unused would make a library client's own append the reuse.
@@ -66,7 +74,7 @@ final class RandomRequestSource {
             : null;
     for (int copies = loop.drawChance(0.2) ? 2 : 1; copies > 0; copies--) {
       client.sendRequest(
-          node,
+          server,
           id ->
               group == null
                   ? new Request.Append(id, log.getLogId(), previousRequestId, entry)

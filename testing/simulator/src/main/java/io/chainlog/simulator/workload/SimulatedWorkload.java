@@ -53,6 +53,7 @@ public final class SimulatedWorkload {
   public List<String> getMachines() {
     var names = new ArrayList<>(machines.stream().map(ClientMachine::getName).toList());
     names.add(RandomRequestSource.MACHINE);
+    cluster.getGateways().forEach(gateway -> names.add(gateway.getName()));
     return names;
   }
 

@@ -2,8 +2,8 @@ package io.chainlog.simulator.workload;
 
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
-import io.chainlog.simulator.cluster.ClientLink;
 import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedConnection;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +15,7 @@ import java.util.function.IntFunction;
 public final class WireClient {
   private final SimulatedCluster cluster;
   private final String machine;
-  private final Map<String, ClientLink> links = new HashMap<>();
+  private final Map<String, SimulatedConnection> links = new HashMap<>();
   private final List<List<Response>> responsesByCorrelationId = new ArrayList<>();
 
   public WireClient(SimulatedCluster cluster, String machine) {
@@ -26,10 +26,15 @@ public final class WireClient {
 
   /** Sends the request made for a new correlation id. Its responses are added to the result. */
   public List<Response> sendRequest(SimulatedNode node, IntFunction<Request> createRequest) {
-    ClientLink link = links.get(node.getName());
+    return sendRequest(node.getName(), createRequest);
+  }
+
+  /** Sends to the node or gateway {@code server}. */
+  public List<Response> sendRequest(String server, IntFunction<Request> createRequest) {
+    SimulatedConnection link = links.get(server);
     if (link == null || link.isClosed()) {
-      link = new ClientLink(cluster, machine, node, this::handleResponse, () -> {});
-      links.put(node.getName(), link);
+      link = cluster.openConnection(machine, server, this::handleResponse, () -> {});
+      links.put(server, link);
     }
     var responses = new ArrayList<Response>();
     responsesByCorrelationId.add(responses);
@@ -38,7 +43,11 @@ public final class WireClient {
   }
 
   public void closeConnection(SimulatedNode node) {
-    ClientLink link = links.remove(node.getName());
+    closeConnection(node.getName());
+  }
+
+  public void closeConnection(String server) {
+    SimulatedConnection link = links.remove(server);
     if (link != null) {
       link.closeConnection();
     }
