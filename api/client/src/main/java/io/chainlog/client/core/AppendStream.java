@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Appends fail only as a suffix of the stream, so none can pass one that failed. After a final
  * refusal the stream drains first, so that the later appends end as refused and not as unknown.
- * {@link StreamDeclarations} keeps an unknown one from passing the appends that follow it.
+ * {@link StreamDeclarations} keeps an unknown one from passing the appends that follow it. A
+ * gateway may forward an attempt arbitrarily late and to any head, so there an append that has
+ * timed out stays in the stream until it has an outcome, after which its delayed attempts are
+ * duplicates.
  */
 final class AppendStream extends PendingOperation {
   private static final long RETRY_BASE_NANOS = 4_000_000;
@@ -74,7 +77,7 @@ final class AppendStream extends PendingOperation {
     this.log = log;
     this.requestIds = new RequestIdTracker(context, this);
     this.routeWatch = producer.getPool().getAppendWatch(log);
-    this.reporter = new LatenessReporter(context, routeWatch);
+    this.reporter = new LatenessReporter(context, routeWatch, log.getLogId());
     this.window = new CongestionWindow(context.roundTrips);
   }
 
@@ -102,14 +105,17 @@ final class AppendStream extends PendingOperation {
   @Override
   long advanceState(long nowNanos) {
     if (producer.getPool().isClosed()) {
-      failSuffix(oldest, ClientCore.createClosedFailure());
+      failAllAppends(ClientCore.createClosedFailure());
     } else if (log.getFatalFailure() != null) {
-      failSuffix(oldest, log.getFatalFailure());
+      failAllAppends(log.getFatalFailure());
     }
     long timeoutNanos = context.options.getAppendTimeoutNanos();
-    if (oldest != null && nowNanos - oldest.submitNanos >= timeoutNanos) {
+    PendingAppend awaitedAppend = findOldestAwaitedAppend();
+    if (awaitedAppend != null && nowNanos - awaitedAppend.submitNanos >= timeoutNanos) {
       String awaited = log + " at " + (session == null ? "no head" : session);
-      failSuffix(oldest, CoreContext.createTimeout(timeoutNanos, awaited, findLastFailure()));
+      abandonUnresolvedAppends(awaitedAppend);
+      failSuffix(
+          awaitedAppend, CoreContext.createTimeout(timeoutNanos, awaited, findLastFailure()));
     }
     if (oldest != null) {
       followRoute(nowNanos);
@@ -124,10 +130,11 @@ final class AppendStream extends PendingOperation {
       // A head that acknowledges other clients is only slow.
       waitedNanos = Math.min(waitedNanos, log.getHeadSilenceNanos(nowNanos));
     }
-    long delayNanos =
-        Math.min(
-            routeWatch.checkProgress(waitedNanos, isRouteSuspect(), nowNanos),
-            timeoutNanos - (nowNanos - oldest.submitNanos));
+    long delayNanos = routeWatch.checkProgress(waitedNanos, isRouteSuspect(), nowNanos);
+    awaitedAppend = findOldestAwaitedAppend();
+    if (awaitedAppend != null) {
+      delayNanos = Math.min(delayNanos, timeoutNanos - (nowNanos - awaitedAppend.submitNanos));
+    }
     if (session != null) {
       delayNanos = Math.min(delayNanos, session.getBackoffNanos(nowNanos));
       delayNanos = Math.min(delayNanos, reporter.reportIfLate(session, waitedNanos, nowNanos));
@@ -187,7 +194,9 @@ final class AppendStream extends PendingOperation {
     for (PendingAppend append = oldest; append != null && append.offset >= 0; append = oldest) {
       cancelAttempt(append);
       removeAppend(append);
-      acknowledged.add(append);
+      if (!append.isAbandoned) {
+        acknowledged.add(append);
+      }
     }
     context.operations.runOperation(this, nowNanos);
     for (PendingAppend append : acknowledged) {
@@ -297,6 +306,7 @@ final class AppendStream extends PendingOperation {
     if (isDraining && window.isEmpty()) {
       if (hasFinalRefusal) {
         requestIds.resolveCollisions(oldest);
+        removeAbandonedAppends(findFirstAppend(append -> append.finalRefusal != null));
       }
       PendingAppend refused =
           hasFinalRefusal ? findFirstAppend(append -> append.finalRefusal != null) : null;
@@ -324,7 +334,7 @@ final class AppendStream extends PendingOperation {
       ChainlogException fatalFailure =
           producer.getPool().confirmFatalFailure(head, log, this, nowNanos);
       if (fatalFailure != null) {
-        failSuffix(oldest, fatalFailure);
+        failAllAppends(fatalFailure);
       }
       return;
     }
@@ -382,6 +392,37 @@ final class AppendStream extends PendingOperation {
     return append;
   }
 
+  private @Nullable PendingAppend findOldestAwaitedAppend() {
+    return findFirstAppend(append -> !append.isAbandoned);
+  }
+
+  /** Keeps the appends from {@code first} that a gateway may hold. None can pass a refused one. */
+  private void abandonUnresolvedAppends(PendingAppend first) {
+    for (PendingAppend append = first;
+        append != null
+            && log.isGatewayRoute()
+            && append.finalRefusal == null
+            && (append.correlationId != 0 || append.hasUnresolvedAttempt || append.offset >= 0);
+        append = append.next) {
+      append.isAbandoned = true;
+    }
+  }
+
+  /** Removes the abandoned appends from {@code first}. They precede all others. */
+  private void removeAbandonedAppends(@Nullable PendingAppend first) {
+    for (PendingAppend append = first; append != null && append.isAbandoned; ) {
+      PendingAppend next = append.next;
+      cancelAttempt(append);
+      removeAppend(append);
+      append = next;
+    }
+  }
+
+  private void failAllAppends(ChainlogException cause) {
+    removeAbandonedAppends(oldest);
+    failSuffix(oldest, cause);
+  }
+
   /** Ends {@code first}, if any, and every later append. Their callbacks run in that order. */
   private void failSuffix(@Nullable PendingAppend first, ChainlogException cause) {
     if (first == null) {
@@ -407,12 +448,15 @@ final class AppendStream extends PendingOperation {
   }
 
   private AppendResult endAppend(PendingAppend append, ChainlogException cause) {
-    cancelAttempt(append);
-    removeAppend(append);
+    if (!append.isAbandoned) {
+      cancelAttempt(append);
+      removeAppend(append);
+    }
     if (append.offset >= 0) {
       return createResult(append, Status.ACKNOWLEDGED, append.offset, null);
     }
-    Status status = append.hasUnresolvedAttempt ? Status.UNKNOWN : Status.REFUSED;
+    Status status =
+        append.hasUnresolvedAttempt || append.isAbandoned ? Status.UNKNOWN : Status.REFUSED;
     return createResult(append, status, -1, Objects.requireNonNullElse(append.finalRefusal, cause));
   }
 

@@ -88,6 +88,16 @@ final class CachedRoute {
     return route.epoch();
   }
 
+  boolean isGatewayRoute() {
+    return route.isGatewayRoute();
+  }
+
+  /** Returns the log whose route watch covers this one. Behind gateways, a topic needs only one. */
+  CachedRoute getWatchedLog() {
+    List<CachedRoute> logs = isGatewayRoute() ? cache.findTopic(name.topic()) : null;
+    return logs != null && fatalFailure == null ? logs.get(0) : this;
+  }
+
   long getHeadEpoch() {
     return headEpoch;
   }

@@ -17,13 +17,15 @@ final class LatenessReporter {
 
   private final CoreContext context;
   private final RouteWatch routeWatch;
+  private final int logId;
 
   /** The wait at the last report since the stream made progress, or 0. */
   private long reportedWaitNanos;
 
   private long lastReportNanos;
 
-  LatenessReporter(CoreContext context, RouteWatch routeWatch) {
+  LatenessReporter(CoreContext context, RouteWatch routeWatch, int logId) {
+    this.logId = logId;
     this.context = context;
     this.routeWatch = routeWatch;
     lastReportNanos = context.getNowNanos() - QUEUE_INTERVAL_NANOS;
@@ -52,7 +54,7 @@ final class LatenessReporter {
     if (waitedNanos < dueNanos) {
       return dueNanos - waitedNanos;
     }
-    if (!routeWatch.reportHead(head, waitedNanos - propagationNanos)) {
+    if (!routeWatch.reportHead(head, logId, waitedNanos - propagationNanos)) {
       return lateNanos / 2;
     }
     reportedWaitNanos = waitedNanos;

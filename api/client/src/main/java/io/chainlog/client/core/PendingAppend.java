@@ -37,6 +37,9 @@ final class PendingAppend implements ResponseHandler {
   /** An attempt ended without an answer that says whether it was admitted. */
   boolean hasUnresolvedAttempt;
 
+  /** Its result was reported as unknown, and the stream still completes it. */
+  boolean isAbandoned;
+
   /** The refusal that no retry can change. It is reported once the stream has drained. */
   @Nullable ChainlogException finalRefusal;
 

@@ -235,7 +235,7 @@ final class Query<T extends Response> extends PendingOperation {
       if (pool.confirmFatalFailure(session, log, this, nowNanos) != null) {
         failQuery(failure);
       } else {
-        pool.getWatch(log).reportHead(session, nowNanos - startNanos);
+        pool.getWatch(log).reportHead(session, log.getLogId(), nowNanos - startNanos);
         scheduleRetry(failure, nowNanos);
       }
       return;

@@ -32,6 +32,8 @@ final class RouteCache {
   private final Map<String, List<CompletableFuture<List<CachedRoute>>>> waiters =
       new LinkedHashMap<>();
 
+  private @Nullable LogRoute gatewayRoute;
+
   RouteCache(CoreContext context, RouteResolver resolver) {
     this.context = context;
     this.resolver = resolver;
@@ -169,9 +171,23 @@ final class RouteCache {
     CachedRoute log = logsById.get(route.logId());
     boolean hasChanged = log != null && log.updateRoute(route);
     if (hasChanged) {
+      spreadGatewayRoute(route);
       context.operations.requestSweep();
     }
     return hasChanged;
+  }
+
+  /** Gives all logs the newest route through gateways, so that a client uses one pair of them. */
+  private void spreadGatewayRoute(LogRoute route) {
+    if (!route.isGatewayRoute()) {
+      return;
+    }
+    if (gatewayRoute == null || route.epoch() > gatewayRoute.epoch()) {
+      gatewayRoute = route;
+    }
+    for (CachedRoute log : logsById.values()) {
+      log.updateRoute(new LogRoute(log.getLogId(), gatewayRoute.epoch(), gatewayRoute.addresses()));
+    }
   }
 
   void applyTopic(String topic, List<LogRoute> routes, TopicLayout layout, long generation) {
@@ -188,7 +204,8 @@ final class RouteCache {
       log.recordResolution(routes.get(log.getLogIndex()), generation);
       logsById.put(log.getLogId(), log);
     }
-    if (!knownLogs.isEmpty()) {
+    spreadGatewayRoute(routes.get(0));
+    if (!knownLogs.isEmpty() || gatewayRoute != null) {
       context.operations.requestSweep();
     }
     removeWaiters(topic).forEach(waiter -> waiter.complete(logs));

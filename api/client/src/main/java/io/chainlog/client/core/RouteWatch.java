@@ -158,7 +158,7 @@ final class RouteWatch {
   }
 
   /** Tells a follower that {@code head} is late, and returns whether it did. */
-  boolean reportHead(EndpointSession head, long waitedNanos) {
+  boolean reportHead(EndpointSession head, int logId, long waitedNanos) {
     // In a tie the head is only late, which moves none that serves other clients.
     int rejectionMargin = head.getHistory().isRejected() ? computeRejectionMargin() : 0;
     if (rejectionMargin > 0) {
@@ -169,7 +169,7 @@ final class RouteWatch {
       follower.sendRequest(
           new Request.ReportLateAppend(
               follower.allocateCorrelationId(),
-              log.getLogId(),
+              logId,
               head.getAddress(),
               (int) Math.min(waitedNanos / 1_000_000, Integer.MAX_VALUE),
               head.isReady(),

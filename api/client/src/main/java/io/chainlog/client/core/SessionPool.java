@@ -99,13 +99,13 @@ final class SessionPool {
   }
 
   RouteWatch getAppendWatch(CachedRoute log) {
-    return getOrCreateWatch(log, /* isForReads= */ false);
+    return getOrCreateWatch(log.getWatchedLog(), /* isForReads= */ false);
   }
 
   /** Prefers the watch of appends, so that a producer's queries need no further connection. */
   RouteWatch getWatch(CachedRoute log) {
-    RouteWatch watch = appendWatches.get(log);
-    return watch != null ? watch : getOrCreateWatch(log, /* isForReads= */ true);
+    RouteWatch watch = appendWatches.get(log.getWatchedLog());
+    return watch != null ? watch : getOrCreateWatch(log.getWatchedLog(), /* isForReads= */ true);
   }
 
   private RouteWatch getOrCreateWatch(CachedRoute log, boolean isForReads) {
@@ -129,7 +129,7 @@ final class SessionPool {
   }
 
   boolean hasAppendWatch(CachedRoute log) {
-    return appendWatches.containsKey(log);
+    return appendWatches.containsKey(log.getWatchedLog());
   }
 
   void handleReconnection(String address, long durationNanos, long nowNanos) {
