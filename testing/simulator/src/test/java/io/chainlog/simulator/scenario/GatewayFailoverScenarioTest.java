@@ -1,0 +1,182 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.client.LogName;
+import io.chainlog.client.core.ClientCore;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.simulator.runtime.Network;
+import io.chainlog.simulator.workload.ClientMachine;
+import io.chainlog.simulator.workload.Fleet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** The waits and the traffic of devices that use gateways, in simulated time. */
+class GatewayFailoverScenarioTest extends GatewayScenario {
+  private static final int LOAD_SEED_COUNT = 2;
+  private static final int DEVICE_COUNT = 60;
+  private static final int GATEWAY_COUNT = 4;
+  private static final int APPENDS_PER_SECOND = 400;
+  private static final long MAX_WAIT_MS = 300;
+
+  private Fleet fleet;
+
+  private void startFleet() {
+    cluster = new SimulatedCluster(loop, new ClusterShape(4, 3, 1, 3, 2, 200_000, 1_000_000));
+    startCluster();
+    startGateways(GATEWAY_COUNT);
+    fleet = new Fleet(cluster, DEVICE_COUNT);
+    fleet.runLoad(APPENDS_PER_SECOND, 2_000);
+    // The devices connect to their spares within 5 s.
+    fleet.runLoad(APPENDS_PER_SECOND / 4, 6_000);
+    fleet.runLoad(APPENDS_PER_SECOND, 1_000);
+  }
+
+  private Fleet.Period runFault(Runnable fault, long maxWaitMs) {
+    loop.schedule(EventLoop.convertMillis(100), fault);
+    Fleet.Period period = fleet.runLoad(APPENDS_PER_SECOND, maxWaitMs + 1_000);
+    runFor(100);
+    assertThat(period.maxWaitMs()).isLessThanOrEqualTo(maxWaitMs);
+    assertThat(fleet.runLoad(APPENDS_PER_SECOND, 0).backlogCount()).isZero();
+    return period;
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void hidesAPausedHeadFromTheDevices() {
+    startFleet();
+    Fleet.Period period = runFault(() -> getMembers().getFirst().pauseProcess(), MAX_WAIT_MS);
+
+    assertThat(period.epochCount()).isPositive();
+    assertThat(period.resendCount()).isZero();
+    assertThat(period.connectionCount()).isZero();
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void followsANewHeadWithoutTheControllers() {
+    startFleet();
+    Runnable fault =
+        () -> {
+          network.blockMessages(
+              (from, to, _) ->
+                  SimulatedCluster.isController(from) && SimulatedCluster.isGateway(to));
+          getMembers().getFirst().crashProcess();
+        };
+
+    assertThat(runFault(fault, MAX_WAIT_MS).resendCount()).isZero();
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void movesTheDevicesOfAPausedGatewayToAllOthers() {
+    startFleet();
+    List<Long> takeoverCounts = listTakeoverCounts();
+
+    assertThat(runFault(gateway::pauseProcess, MAX_WAIT_MS).epochCount()).isZero();
+    for (int index = 1; index < GATEWAY_COUNT; index++) {
+      assertThat(listTakeoverCounts().get(index)).isGreaterThan(takeoverCounts.get(index));
+    }
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void movesTheDevicesOfAGatewayWithoutPower() {
+    startFleet();
+    runFault(gateway::losePower, MAX_WAIT_MS);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void movesTheDevicesOfAStoppingGatewayWithoutADelay() {
+    startFleet();
+    runFault(gateway::stopGracefully, 30);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void movesTheDevicesOfAGatewayThatDoesNotReachTheHead() {
+    startFleet();
+    Runnable fault =
+        () ->
+            network.blockMessages(
+                Network.matchLink(gateway.getName(), getMembers().getFirst().getName()));
+
+    assertThat(runFault(fault, 700).epochCount()).isZero();
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void returnsTheDevicesOfACrashedGatewayAfterItsRestart() {
+    startFleet();
+    runFault(gateway::crashProcess, 50);
+    gateway.startProcess();
+
+    assertThat(fleet.runLoad(APPENDS_PER_SECOND / 8, 30_000).maxWaitMs()).isLessThan(50);
+    long appendCount = gateway.getCounts().appendCount();
+    Fleet.Period period = fleet.runLoad(APPENDS_PER_SECOND, 2_000);
+    assertThat(gateway.getCounts().appendCount() - appendCount)
+        .isGreaterThan(period.acknowledgedCount() / GATEWAY_COUNT / 3);
+    assertThat(period.resendCount()).isZero();
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void continuesASubscriptionWhenItsMemberIsLost() {
+    startChain(3);
+    startGateways(1);
+    var subscribedNodes = new ArrayList<String>();
+    network.blockMessages(
+        (_, to, message) -> {
+          if (message instanceof Request.Subscribe && SimulatedCluster.isNode(to)) {
+            subscribedNodes.add(to);
+          }
+          return false;
+        });
+    List<Response> responses =
+        client.sendRequest(gateway.getName(), id -> new Request.Subscribe(id, LOG_ID, 0, 1 << 20));
+    waitForResponse(responses);
+    cluster.getNode(subscribedNodes.getFirst()).pauseProcess();
+    appendEntries(3);
+    runFor(200);
+
+    assertThat(
+            responses.stream()
+                .flatMap(response -> ((Response.Entries) response).batches().stream())
+                .flatMapToLong(
+                    batch -> LongStream.range(batch.getFirstOffset(), batch.getEndOffset()))
+                .boxed())
+        .containsExactly(0L, 1L, 2L, 3L, 4L, 5L);
+  }
+
+  @RepeatedTest(1)
+  void sendsOnlyTheAppendsOfADeviceThatUsesManyLogs() {
+    int logCount = 16;
+    cluster =
+        new SimulatedCluster(loop, new ClusterShape(4, 3, logCount, 3, 2, 200_000, 1_000_000));
+    startCluster();
+    startGateways(GATEWAY_COUNT);
+    var machine = new ClientMachine(cluster, "truck", Duration.ofMinutes(2));
+    ClientCore truck = machine.createClient("truck");
+    truck.append(new LogName(Operator.TOPIC, 0), 0, new byte[1], _ -> {});
+    runFor(10_000);
+    var requests = new ArrayList<Object>();
+    network.blockMessages(
+        (from, _, message) -> {
+          if (from.equals(machine.getName())) {
+            requests.add(message);
+          }
+          return false;
+        });
+    for (int index = 1; index < logCount; index++) {
+      truck.append(new LogName(Operator.TOPIC, index), index, new byte[1], _ -> {});
+      runFor(1_000);
+    }
+
+    assertThat(requests).hasSize(logCount - 1).hasOnlyElementsOfType(Request.Append.class);
+  }
+
+  private List<Long> listTakeoverCounts() {
+    return cluster.getGateways().stream().map(each -> each.getCounts().takeoverCount()).toList();
+  }
+}
