@@ -37,6 +37,8 @@ final class MessageSamples {
             createText(),
             new ProtocolOptions(random.nextInt(1 << 16))),
         new Request.Ping(id),
+        new Request.SelectStream(id, random.nextInt(), random.nextBoolean(), createText()),
+        new Request.GetCredit(id),
         new Request.GetTopic(id, createText()),
         new Request.GetRoute(id, logId),
         new Request.WatchRoute(
