@@ -7,7 +7,10 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.TimeDuration;
 import org.slf4j.LoggerFactory;
 
-/** Extends the election timeouts of Ratis, so that the syncs of a vote fit on a slow disk. */
+/**
+ * Extends the election timeouts of Ratis, so that the syncs of a vote fit on a slow disk. It also
+ * keeps the short first timeouts, which Ratis ends at a pre-vote that the startup filter refuses.
+ */
 final class AdaptiveTimeouts implements DivisionProperties {
   /** A vote takes two syncs, and may wait for two of an earlier term. */
   private static final int SYNCS_PER_ELECTION = 4;
@@ -16,6 +19,7 @@ final class AdaptiveTimeouts implements DivisionProperties {
 
   private final DivisionProperties configured;
   private final OrderedTermWriter writer;
+  private volatile boolean starting = true;
 
   /** Ratis reads the minimum and then the maximum, and throws if the maximum is lower. */
   private static final ThreadLocal<TimeDuration> LAST_MINIMUM =
@@ -39,6 +43,13 @@ final class AdaptiveTimeouts implements DivisionProperties {
     }
   }
 
+  /** Ends the short first timeouts, which the syncs of a vote may exceed. */
+  static void endStartup(RaftServer.Division division) {
+    if (division.properties() instanceof AdaptiveTimeouts timeouts) {
+      timeouts.starting = false;
+    }
+  }
+
   /** Returns the present addition to both timeouts, which is 0 on a fast disk. */
   static long getExtensionMs(RaftServer.Division division) {
     return division.properties() instanceof AdaptiveTimeouts timeouts
@@ -48,7 +59,8 @@ final class AdaptiveTimeouts implements DivisionProperties {
 
   @Override
   public TimeDuration minRpcTimeout() {
-    LAST_MINIMUM.set(extendTimeout(configured.minRpcTimeout()));
+    LAST_MINIMUM.set(
+        extendTimeout(starting ? RaftSettings.FIRST_TIMEOUT_MIN : configured.minRpcTimeout()));
     return LAST_MINIMUM.get();
   }
 
@@ -56,7 +68,9 @@ final class AdaptiveTimeouts implements DivisionProperties {
   public TimeDuration maxRpcTimeout() {
     TimeDuration minimum = LAST_MINIMUM.get();
     LAST_MINIMUM.remove();
-    return TimeDuration.max(minimum, extendTimeout(configured.maxRpcTimeout()));
+    return TimeDuration.max(
+        minimum,
+        extendTimeout(starting ? RaftSettings.FIRST_TIMEOUT_MAX : configured.maxRpcTimeout()));
   }
 
   @Override

@@ -62,7 +62,7 @@ final class JoinWatch {
    * A vote request of the present term resets the timer, even if its log is too short. Ratis
    * ignores it unless it names the leader and the recipient of the vote, as far as those exist.
    */
-  private static void resetElectionTimer(LocalVoter voter) {
+  static void resetElectionTimer(LocalVoter voter) {
     var info = voter.getDivision().getInfo();
     if (voter.isInitializing() || voter.getLastEntry().equals(EntryId.NONE)) {
       return;

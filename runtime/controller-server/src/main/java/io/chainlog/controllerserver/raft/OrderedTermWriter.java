@@ -37,9 +37,14 @@ final class OrderedTermWriter implements RaftStorageMetadataFile {
   public void persist(RaftStorageMetadata next) throws IOException {
     long startNanos = System.nanoTime();
     if (writeIfCurrent(next)) {
-      writeEndNanos = System.nanoTime();
-      writeDurationMs = TimeUnit.NANOSECONDS.toMillis(writeEndNanos - startNanos);
+      recordWrite(startNanos);
     }
+  }
+
+  /** Records a synced write that began at {@code startNanos} and has just ended. */
+  void recordWrite(long startNanos) {
+    writeEndNanos = System.nanoTime();
+    writeDurationMs = TimeUnit.NANOSECONDS.toMillis(writeEndNanos - startNanos);
   }
 
   /** Returns the duration of the last write, or 0 if that was over a minute ago. */

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A thread that runs the startup filter's query rounds, and then the {@link LeaderWatch}, the
- * {@link CommitWatchdog}, the {@link StateWatchdog} and the probes of the channels.
+ * {@link CommitWatchdog}, the {@link StateWatchdog} and the probes of the channels and the disk.
  */
 final class PeerMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);
@@ -94,7 +94,7 @@ final class PeerMonitor implements AutoCloseable {
         leaderWatch.runCheck(voter, client);
         watchdog.runCheck(voter);
         stateWatchdog.runCheck();
-        probeChannels();
+        runProbes();
         checkRaftRunning();
       }
     } catch (InterruptedException | IOException | RuntimeException | Error exception) {
@@ -106,10 +106,11 @@ final class PeerMonitor implements AutoCloseable {
   }
 
   /** Queries all peers, which finds half-open connections and keeps those of an election open. */
-  private void probeChannels() throws IOException {
+  private void runProbes() throws IOException {
     if (System.nanoTime() - probeNanos < TimeUnit.MILLISECONDS.toNanos(PROBE_INTERVAL_MS)) {
       return;
     }
+    DiskProbe.probeDisk(voter);
     probeNanos = System.nanoTime();
     if (probeCount++ % IDLE_PROBE_DIVISOR == 0 || isPeerMissing()) {
       PeerStatus self = voter.createStatus();

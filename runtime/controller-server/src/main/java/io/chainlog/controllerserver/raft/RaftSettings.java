@@ -23,6 +23,11 @@ import org.apache.ratis.util.TimeDuration;
 final class RaftSettings {
   static final long REQUEST_TIMEOUT_MS = 2000;
 
+  /** The range of election timeouts until a process first meets a candidate or a leader. */
+  static final TimeDuration FIRST_TIMEOUT_MIN = toDuration(300);
+
+  static final TimeDuration FIRST_TIMEOUT_MAX = toDuration(600);
+
   /**
    * Bounds the bytes in flight of a snapshot or a large entry. A status query waits behind those
    * bytes, and {@link PeerChannels} replaces the channel if it misses its deadline.
@@ -88,8 +93,8 @@ final class RaftSettings {
     // The two syncs of a vote must fit in this timeout. LeaderWatch notices a lost leader sooner.
     Rpc.setTimeoutMin(properties, toDuration(1000));
     Rpc.setTimeoutMax(properties, toDuration(REQUEST_TIMEOUT_MS));
-    Rpc.setFirstElectionTimeoutMin(properties, toDuration(300));
-    Rpc.setFirstElectionTimeoutMax(properties, toDuration(600));
+    Rpc.setFirstElectionTimeoutMin(properties, FIRST_TIMEOUT_MIN);
+    Rpc.setFirstElectionTimeoutMax(properties, FIRST_TIMEOUT_MAX);
     Rpc.setRequestTimeout(properties, toDuration(REQUEST_TIMEOUT_MS));
     // By default a leader that lost its majority does not campaign for 10 s.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(1000));

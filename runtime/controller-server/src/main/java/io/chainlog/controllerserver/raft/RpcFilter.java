@@ -169,6 +169,7 @@ final class RpcFilter {
     if (request.getPreVote()) {
       return callPeer(rpc, request);
     }
+    AdaptiveTimeouts.endStartup(voter.getDivision());
     RaftSettings.extendFirstElectionTimeout(getServer(voter).getProperties());
     RequestVoteReplyProto reply = callVoter(voter, rpc, request);
     // Its own vote must be durable before it can win.
@@ -237,6 +238,7 @@ final class RpcFilter {
     }
     boolean isCandidateAhead = voter.getLastEntry().isBefore(getCandidateLastEntry(request));
     if (!request.getPreVote()) {
+      AdaptiveTimeouts.endStartup(voter.getDivision());
       if (isCandidateAhead) {
         JoinWatch.enableVotes(voter, request.getCandidateTerm());
       }
@@ -381,6 +383,7 @@ final class RpcFilter {
     }
     RpcExtensions.findClusterTimeMs(header).ifPresent(clock::recordClusterTime);
     leaderWatch.recordLeaderContact();
+    AdaptiveTimeouts.endStartup(voter.getDivision());
     return voter;
   }
 

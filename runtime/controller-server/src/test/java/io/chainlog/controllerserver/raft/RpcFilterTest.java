@@ -9,7 +9,6 @@ import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.filter.EntryId;
 import io.chainlog.controllerserver.filter.PeerStatus;
-import io.chainlog.testkit.ExpectedFailure;
 import io.chainlog.transport.security.CredentialClock;
 import io.chainlog.transport.security.SecurityConfig;
 import java.io.IOException;
@@ -46,6 +45,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -435,15 +435,31 @@ class RpcFilterTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "t29-7", message = "election timeout on a fast disk")
   void shortensElectionTimeoutOnceDiskIsFastAgain() throws Exception {
     grantVoteWithSlowTermWrite();
 
-    filter.handleAppend(server::appendEntriesAsync, createAppend(1, 1)).get();
+    assertThat(AdaptiveTimeouts.getExtensionMs(voter.getDivision())).isPositive();
 
-    assertThat(AdaptiveTimeouts.getExtensionMs(voter.getDivision()))
-        .as("election timeout on a fast disk")
-        .isZero();
+    TestGroup.createWait()
+        .until(
+            () -> {
+              DiskProbe.probeDisk(voter);
+              return AdaptiveTimeouts.getExtensionMs(voter.getDivision()) == 0;
+            });
+
+    assertThat(voter.getFiles().getRoot().resolve("sync-probe")).doesNotExist();
+  }
+
+  @Test
+  void keepsShortTimeoutsUntilFirstRequestForVote() throws IOException {
+    DivisionProperties properties = voter.getDivision().properties();
+    filter.handleVoteRequest(
+        createVoteRequest(PEER_ID, LOCAL_ID, 1).toBuilder().setPreVote(true).build());
+    assertThat(properties.minRpcTimeout()).isEqualTo(RaftSettings.FIRST_TIMEOUT_MIN);
+
+    filter.handleVoteRequest(createVoteRequest(PEER_ID, LOCAL_ID, 1));
+
+    assertThat(properties.minRpcTimeoutMs()).isGreaterThanOrEqualTo(1000);
   }
 
   /** The test holds the writer's lock, as a slow sync would. */
