@@ -63,6 +63,20 @@ time, and a scan of a batch of thousands of entries. Four changes were measured 
 the last batches keep an index of their entries, a lookup first guesses that the series continues, the head looks ahead 256
 appends, and the client no longer sends lookups of its own (see [client-ordering.md](client-ordering.md)).
 
+## A restart of all servers
+
+The target is 4 s from their start to the first acknowledgement. Six nodes and three controllers with TLS shared a quiet 32-core machine, in three runs each of e15f2134 and ac77ae5e. The two did not differ.
+
+| Step | Seconds | Cause |
+| --- | --- | --- |
+| Until the servers listen | 2.1 to 3.2 | Nine JVMs start at once, and each node touches 2 GiB |
+| The controllers' startup rounds | 0.4 to 0.6 | |
+| The election | 0.2 to 0.4, or 1.4 to 1.6 in three of six runs | A pre-vote that the closed startup filter refuses ends Ratis's short first timeouts |
+| The halt, until the first new epoch | 1.7 to 1.9 | One second in which nodes that the table lacks can poll, which stays for safety, and the nodes' next polls |
+
+`AdaptiveTimeouts` now keeps the short timeouts until the first real vote request or leader. The worst wait of 400 clients ended 3 s after the new epochs, but their one generator
+thread was 5 to 9 s late, beside six warm-ups. That figure therefore says nothing about the servers.
+
 ## Open
 
 - Five seconds after their start, the 305 idle processes used 16 cores (load average 150), against a
