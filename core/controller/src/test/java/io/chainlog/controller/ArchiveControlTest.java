@@ -30,6 +30,7 @@ class ArchiveControlTest {
 
     cluster.assertRefusal(requestTrim(401), "only below offset 400");
     assertThat(requestTrim(400)).isInstanceOf(AdminResponse.Result.class);
+    assertThat(getTrimOffset()).isEqualTo(399);
     cluster.assertRefusal(
         cluster.sendAdmin(new AdminRequest.DeleteTopic(TOPIC, false)), "set-archive events none");
   }
@@ -43,7 +44,7 @@ class ArchiveControlTest {
 
     reportOffset(getArchivedLog().historyId(), 400);
     cluster.runFor(3000);
-    assertThat(getTrimOffset()).isEqualTo(400);
+    assertThat(getTrimOffset()).as("the last archived entry stays").isEqualTo(399);
 
     var removal = applyRequest(new AdminRequest.SetArchive(TOPIC, "", false, false));
     assertThat(removal.effects()).anyMatch(effect -> effect.contains("lacks the last 600 offsets"));

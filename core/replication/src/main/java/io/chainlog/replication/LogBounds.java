@@ -7,6 +7,7 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.protocol.LogGap;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayList;
@@ -32,7 +33,28 @@ public final class LogBounds {
 
   /** Returns the start of the log as clients see it. */
   public long getStartOffset() {
-    return Math.max(log.getStartOffset(), getFirstOffset());
+    TopicDescriptor topic = table.findTopicOfLog(log.getLogId());
+    long offset = log.getStartOffset();
+    if (topic != null && ArchiveReference.isServed(topic)) {
+      offset = Math.min(offset, getArchiveStartOffset());
+    }
+    return Math.max(offset, getFirstOffset());
+  }
+
+  /**
+   * Returns whether clients get {@code offset} from the archive, because this replica has trimmed
+   * it.
+   */
+  public boolean isServedFromArchive(long offset) {
+    return offset < log.getStartOffset() && offset >= getStartOffset();
+  }
+
+  /** Returns the first offset of the log's archive, or {@link Long#MAX_VALUE} if it has none. */
+  long getArchiveStartOffset() {
+    TopicDescriptor topic = table.findTopicOfLog(log.getLogId());
+    return topic == null || !topic.archive().isEnabled()
+        ? Long.MAX_VALUE
+        : topic.archive().startOffsets().get(topic.logIds().indexOf(log.getLogId()));
   }
 
   /** Returns the offset below which no head may assign one. It is constant within an epoch. */
@@ -102,6 +124,15 @@ public final class LogBounds {
     List<OffsetRange> ranges = chain == null ? List.of() : chain.repairs().acceptedLosses();
     for (Catalog.AcceptedLoss loss : table.listLosses(log.getLogId())) {
       ranges = OffsetRanges.mergeRanges(ranges, selectOlderRanges(loss));
+      if (loss.ranges().isEmpty()) {
+        // A rebuilt table has not relearned the gap of a lost end that only the archive has.
+        ranges =
+            OffsetRanges.mergeRanges(
+                ranges,
+                OffsetRanges.createRanges(
+                    Math.max(loss.resumePosition().offset(), getStartOffset()),
+                    Math.min(loss.gapEndOffset(), log.getStartOffset())));
+      }
     }
     return ranges;
   }

@@ -46,6 +46,10 @@ public record MemoryLimits(long maxHeapBytes) {
     return getBytes(Part.READ_AHEAD);
   }
 
+  public long getArchiveReadBytes() {
+    return getBytes(Part.ARCHIVE_READS);
+  }
+
   /** The batches in responses that the core has sent and the client loops have not encoded yet. */
   public long getResponseBytes() {
     return getBytes(Part.RESPONSES);

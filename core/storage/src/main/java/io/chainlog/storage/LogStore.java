@@ -144,8 +144,9 @@ public interface LogStore extends RequestIndex {
 
   /**
    * Stores consecutive committed batches, outside the ordered stream. Those that are not missing
-   * are ignored. The callback runs once the rest are readable and no longer missing; after a crash
-   * the last few seconds of them may be missing again.
+   * are ignored, except that trimmed ones add their request ids. The callback runs once the rest
+   * are readable and no longer missing; after a crash the last few seconds of them may be missing
+   * again.
    */
   void fillBatches(List<RecordBatch> batches, Runnable callback);
 

@@ -3,6 +3,7 @@ package io.chainlog.storage;
 import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.ClientPageRequest;
 import io.chainlog.cluster.OffsetRange;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,9 @@ public interface RequestIndex {
 
   /** Searches the committed entries. The result is {@code Undetermined} unless it is exact. */
   void findRequest(byte[] clientId, long requestId, Consumer<LookupResult> callback);
+
+  /** Returns the committed offsets whose exact ids are unknown. */
+  List<OffsetRange> listRangesWithoutIds();
 
   /** Starts to import the exact or the highest ids, or returns null if none are needed now. */
   @Nullable ClientImport startClientImport(boolean exact);

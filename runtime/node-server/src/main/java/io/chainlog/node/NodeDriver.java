@@ -1,10 +1,13 @@
 package io.chainlog.node;
 
+import io.chainlog.archive.serve.ArchiveReader;
+import io.chainlog.archiver.ThreadedArchiveExecutor;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.archive.ArchiveSource;
 import io.chainlog.node.client.ClientDrainer;
 import io.chainlog.node.client.ClientListener;
 import io.chainlog.node.client.ClientPort;
@@ -16,6 +19,7 @@ import io.chainlog.node.peer.PeerSender;
 import io.chainlog.node.runtime.NodeConfig;
 import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.node.runtime.NodeRuntime;
+import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.CatalogFile;
 import io.chainlog.replication.node.NodeCore;
 import io.chainlog.replication.node.NodeEnvironment;
@@ -145,6 +149,11 @@ final class NodeDriver implements NodeEnvironment {
   @Override
   public long getMinimumFailureTimeoutNanos() {
     return runtime.config().failureTimeout().toNanos();
+  }
+
+  @Override
+  public ArchiveSource createArchiveSource(Scheduler scheduler, long maxBytes) {
+    return new ArchiveReader(new ThreadedArchiveExecutor(runtime.coreLoop()), scheduler, maxBytes);
   }
 
   @Override

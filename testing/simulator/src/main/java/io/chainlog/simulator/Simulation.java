@@ -141,9 +141,12 @@ public final class Simulation {
     }
 
     var recovery = new RecoveryCheck(cluster, operator);
+    if (archive != null) {
+      // A reader that has fallen behind a trim, and a late retry, wait for the store.
+      archive.stopFaults();
+    }
     finishRun(recovery, workload);
     if (archive != null) {
-      archive.stopFaults();
       recovery.waitUntil(archive::isComplete, () -> "the archive is incomplete: " + archive);
       archive.checkAndRemoveArchive();
       recovery.waitUntil(archive::isRemoved, () -> "the archive was not removed");

@@ -117,6 +117,18 @@ public final class ArchiveObject {
     return KeyIndex.findBlockIndexes(readSections(List.of(page)).getFirst(), hash);
   }
 
+  /** Returns the row with the client's highest request id up to {@code maxRequestId}, or null. */
+  public @Nullable RequestRow findRequestRow(ByteBuffer clientId, long maxRequestId) {
+    for (ObjectFooter.RequestIdPage page : footer.requestIdPages().reversed()) {
+      if (RequestIdRun.compareRows(page.clientId(), page.requestId(), clientId, maxRequestId)
+          <= 0) {
+        return RequestIdRun.findRow(
+            readSections(List.of(page.section())).getFirst(), clientId, maxRequestId);
+      }
+    }
+    return null;
+  }
+
   /** Splits ascending {@code blocks} into runs for {@link #readBlocks}. */
   public static List<List<EntryBlock>> splitBlocks(List<EntryBlock> blocks) {
     return splitIntoRuns(blocks, EntryBlock::section);
@@ -135,12 +147,7 @@ public final class ArchiveObject {
     if (offset == footer.getEndOffset() - 1) {
       return footer.lastFingerprint();
     }
-    EntryBlock block =
-        footer.blocks().stream()
-            .filter(next -> next.endOffset() > offset)
-            .findFirst()
-            .orElseThrow();
-    return readBlocks(List.of(block)).getFirst().stream()
+    return readBlocks(List.of(footer.findBlock(offset))).getFirst().stream()
         .filter(batch -> batch.getEndOffset() > offset)
         .findFirst()
         .map(batch -> EntryFingerprints.computeFingerprint(batch, batch.findEntryIndex(offset)))

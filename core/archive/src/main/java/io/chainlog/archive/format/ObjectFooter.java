@@ -45,6 +45,11 @@ public record ObjectFooter(
     return blocks.getLast().lastTimestampMs();
   }
 
+  /** Returns the block with {@code offset}, which is inside the object. */
+  public EntryBlock findBlock(long offset) {
+    return blocks.stream().filter(block -> block.endOffset() > offset).findFirst().orElseThrow();
+  }
+
   /** Returns the sections after the blocks, in their stored order. */
   List<ObjectSection> listIndexSections() {
     return Stream.concat(keyPages.stream(), requestIdPages.stream().map(RequestIdPage::section))
@@ -112,7 +117,7 @@ public record ObjectFooter(
                     decodeClientId(input), input.getLong(), ObjectSection.decodeSection(input))));
   }
 
-  private static ByteBuffer decodeClientId(ByteBuffer input) {
+  static ByteBuffer decodeClientId(ByteBuffer input) {
     var clientId = new byte[Byte.toUnsignedInt(input.get())];
     input.get(clientId);
     return ByteBuffer.wrap(clientId);

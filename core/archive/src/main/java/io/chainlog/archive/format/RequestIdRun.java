@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets of an object's requests, sorted by client id and request id. Being part of the
@@ -23,18 +24,16 @@ final class RequestIdRun {
   @SuppressWarnings("ArrayRecordComponent")
   record EncodedPage(ByteBuffer clientId, long requestId, byte[] bytes) {}
 
-  private record Row(long requestId, long offset) {}
-
-  private final Map<ByteBuffer, List<Row>> rowsByClientId = new HashMap<>();
+  private final Map<ByteBuffer, List<RequestRow>> rowsByClientId = new HashMap<>();
   private long heapBytes;
 
   void addEntry(byte[] bytes, int entryIndex, long offset) {
     int clientIdIndex = entryIndex + EntryFormat.HEADER_BYTES;
     int payloadIndex = EntryFormat.getPayloadIndex(bytes, entryIndex);
     var clientId = ByteBuffer.wrap(Arrays.copyOfRange(bytes, clientIdIndex, payloadIndex));
-    List<Row> rows = rowsByClientId.computeIfAbsent(clientId, _ -> new ArrayList<>(2));
+    List<RequestRow> rows = rowsByClientId.computeIfAbsent(clientId, _ -> new ArrayList<>(2));
     heapBytes += 48 + (rows.isEmpty() ? 160 + clientId.remaining() : 0);
-    rows.add(new Row(EntryFormat.getRequestId(bytes, entryIndex), offset));
+    rows.add(new RequestRow(EntryFormat.getRequestId(bytes, entryIndex), offset));
   }
 
   long estimateHeapBytes() {
@@ -51,8 +50,8 @@ final class RequestIdRun {
     ByteBuffer firstClientId = ByteBuffer.allocate(0);
     long firstRequestId = 0;
     for (ByteBuffer clientId : clientIds) {
-      List<Row> rows = requireNonNull(rowsByClientId.get(clientId));
-      rows.sort(Comparator.comparingLong(Row::requestId));
+      List<RequestRow> rows = requireNonNull(rowsByClientId.get(clientId));
+      rows.sort(Comparator.comparingLong(RequestRow::requestId));
       while (!rows.isEmpty()) {
         if (rowCount == 0) {
           firstClientId = clientId;
@@ -70,12 +69,42 @@ final class RequestIdRun {
     }
   }
 
+  /** Orders rows as the pages do. */
+  static int compareRows(
+      ByteBuffer clientId, long requestId, ByteBuffer otherClientId, long otherRequestId) {
+    int index = clientId.mismatch(otherClientId);
+    if (index < 0) {
+      return Long.compare(requestId, otherRequestId);
+    }
+    return index < Math.min(clientId.remaining(), otherClientId.remaining())
+        ? Byte.compareUnsigned(clientId.get(index), otherClientId.get(index))
+        : Integer.compare(clientId.remaining(), otherClientId.remaining());
+  }
+
+  /** Returns the row of {@code page} with the client's highest id up to {@code maxRequestId}. */
+  static @Nullable RequestRow findRow(byte[] page, ByteBuffer clientId, long maxRequestId) {
+    RequestRow found = null;
+    for (ByteBuffer input = ByteBuffer.wrap(page); input.hasRemaining(); ) {
+      boolean isSameClient = ObjectFooter.decodeClientId(input).equals(clientId);
+      long requestId = 0;
+      long offset = 0;
+      for (int count = input.getInt(); count > 0; count--) {
+        requestId += input.getLong();
+        offset += input.getLong();
+        if (isSameClient && requestId <= maxRequestId) {
+          found = new RequestRow(requestId, offset);
+        }
+      }
+    }
+    return found;
+  }
+
   /** Differences between rows compress to a few bits. */
-  private static void encodeGroup(ByteBuffer clientId, List<Row> rows, FieldWriter output) {
+  private static void encodeGroup(ByteBuffer clientId, List<RequestRow> rows, FieldWriter output) {
     output.putClientId(clientId);
     output.putInt(rows.size());
-    var previous = new Row(0, 0);
-    for (Row row : rows) {
+    var previous = new RequestRow(0, 0);
+    for (RequestRow row : rows) {
       output.putLong(row.requestId() - previous.requestId());
       output.putLong(row.offset() - previous.offset());
       previous = row;

@@ -204,9 +204,8 @@ public final class ArchiveScanner {
       this.last = last;
       ArchiveObject first = log.getObject(fromOffset);
       long firstOffset = first.getName().firstOffset();
-      // The last object has no successor that vouches for it.
-      if (firstOffset == last.firstOffset() && firstOffset > log.getStartOffset()) {
-        checkPredecessor(first);
+      if (firstOffset == last.firstOffset()) {
+        log.checkPredecessor(first);
       }
       selections =
           new OrderedPrefetcher<>(
@@ -235,17 +234,6 @@ public final class ArchiveScanner {
     @Override
     public Supplier<Run> next() {
       return tasks.remove();
-    }
-
-    /** An unreadable predecessor is outside the range, and proves nothing about {@code object}. */
-    private void checkPredecessor(ArchiveObject object) {
-      ArchiveObject previous;
-      try {
-        previous = log.getObject(object.getName().firstOffset() - 1);
-      } catch (ArchiveIntegrityException _) {
-        return;
-      }
-      log.checkLink(previous.getEnd(), object);
     }
 
     /** Only a broken link withholds {@code object}, because either end of it may be foreign. */

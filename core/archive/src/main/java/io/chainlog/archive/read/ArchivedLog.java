@@ -70,6 +70,13 @@ public final class ArchivedLog {
     return names.isEmpty() ? null : names.getFirst();
   }
 
+  /** Returns the last object that starts at or below {@code offset}, whichever history owns it. */
+  public @Nullable ObjectName findName(long offset) {
+    ArchivedLog owner = findOwner(offset);
+    ObjectName name = owner.findOwnName(offset);
+    return name != null || !owner.hasParent() ? name : findName(owner.history.forkOffset() - 1);
+  }
+
   /** Like {@link #findLastObject}, but does not depend on that object being intact. */
   public @Nullable ObjectName findLastName() {
     ObjectName name = findOwnName(Long.MAX_VALUE);
@@ -137,6 +144,24 @@ public final class ArchivedLog {
     }
   }
 
+  /**
+   * Checks the link of an object that has no successor to vouch for it. An unreadable predecessor
+   * proves nothing.
+   */
+  public void checkPredecessor(ArchiveObject object) {
+    long firstOffset = object.getName().firstOffset();
+    if (firstOffset <= getStartOffset()) {
+      return;
+    }
+    ArchiveObject previous;
+    try {
+      previous = getObject(firstOffset - 1);
+    } catch (ArchiveIntegrityException _) {
+      return;
+    }
+    checkLink(previous.getEnd(), object);
+  }
+
   /** Returns the objects that start from {@code fromOffset} to {@code toOffset} (exclusive). */
   public List<ObjectName> listNames(long fromOffset, long toOffset) {
     var names = new ArrayList<ObjectName>();
@@ -198,12 +223,7 @@ public final class ArchivedLog {
   private long skipGapsBackwards(long endOffset) {
     long offset = endOffset;
     while (offset > getStartOffset()) {
-      long blockEndOffset = offset;
-      EntryBlock block =
-          getObject(offset - 1).getFooter().blocks().stream()
-              .filter(candidate -> candidate.endOffset() >= blockEndOffset)
-              .findFirst()
-              .orElseThrow();
+      EntryBlock block = getObject(offset - 1).getFooter().findBlock(offset - 1);
       if (!block.isGap()) {
         break;
       }

@@ -5,10 +5,12 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.CoverageRule;
 import io.chainlog.controller.planning.RecoveryPlanner;
 import io.chainlog.controller.planning.ReplicaView;
+import io.chainlog.controller.state.ArchiveProgress;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.DataLoss;
 import java.util.List;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class LogOperations {
   private LogOperations() {}
 
-  static AdminOutcome trimLog(AdminRequest.TrimLog request, ChainView view, long archivedOffset) {
+  static AdminOutcome trimLog(AdminRequest.TrimLog request, ChainView view, long trimLimit) {
     AdminException.checkRange("offset", request.offset(), 0, Long.MAX_VALUE);
     String name = view.log().formatName();
     // The commit offset is up to one poll old, so a caller that has just appended may retry.
@@ -28,16 +30,28 @@ final class LogOperations {
               .formatted(request.offset(), view.getCommitOffset(), name));
     }
     long trimOffset = view.getChain().trimOffset();
+    boolean isServed = ArchiveReference.isServed(view.topic());
+    // The limit keeps the last archived entry.
+    long archivedOffset =
+        isServed
+                && ArchiveProgress.findProgress(view.topic(), view.log()).archivedOffset()
+                    == trimLimit + 1
+            ? trimLimit + 1
+            : trimLimit;
     if (request.offset() > Math.max(trimOffset, archivedOffset)) {
       throw AdminException.rejectState(
           "log %s is verified in its archive only below offset %d, not %d; see chainlog archive status"
               .formatted(name, archivedOffset, request.offset()));
     }
+    long offset = Math.min(request.offset(), Math.max(trimOffset, trimLimit));
+    long entryCount = view.countEntries(trimOffset, offset);
     return AdminOutcome.createResult(
         request.preview(),
-        new Change.PutLog(view.log().editLog().raiseTrimOffset(request.offset()).buildLog(), null),
-        "Log %s loses up to %d entries below offset %d."
-            .formatted(name, view.countEntries(trimOffset, request.offset()), request.offset()));
+        new Change.PutLog(view.log().editLog().raiseTrimOffset(offset).buildLog(), null),
+        isServed
+            ? "The nodes of log %s free up to %d entries below offset %d, and serve them from the archive."
+                .formatted(name, entryCount, offset)
+            : "Log %s loses up to %d entries below offset %d.".formatted(name, entryCount, offset));
   }
 
   static AdminOutcome deleteReplica(AdminRequest.DeleteReplica request, ChainView view) {

@@ -6,6 +6,7 @@ import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.ReplicaView;
+import io.chainlog.controller.retention.ArchiveRules;
 import io.chainlog.controller.state.DataLoss;
 import java.util.List;
 
@@ -64,6 +65,12 @@ record LostRanges(List<OffsetRange> ranges, List<OffsetRange> idRanges) {
     }
     List<OffsetRange> acceptedRanges = view.getChain().repairs().lostRanges();
     ranges = OffsetRanges.subtractRanges(ranges, acceptedRanges);
+    if (!hasAskedHolders) {
+      // The replica reports no source only after it has tried the archive too.
+      List<OffsetRange> archivedRanges = ArchiveRules.listArchivedRanges(view.topic(), view.log());
+      ranges = OffsetRanges.subtractRanges(ranges, archivedRanges);
+      idRanges = OffsetRanges.subtractRanges(idRanges, archivedRanges);
+    }
     // While it can still copy, the missing ranges alone may be why its request ids are incomplete.
     if (ranges.isEmpty() && !own.missingRanges().isEmpty() && !hasAskedHolders) {
       return NONE;

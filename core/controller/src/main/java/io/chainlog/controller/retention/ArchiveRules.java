@@ -3,6 +3,7 @@ package io.chainlog.controller.retention;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.controller.state.ArchiveProgress;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.LogRecord;
@@ -21,7 +22,23 @@ public final class ArchiveRules {
     ArchiveProgress progress = ArchiveProgress.findProgress(topic, log);
     // After a change of history, the objects may hold other entries than the log does.
     boolean isVerified = progress.historyId() == computeHistoryId(state, log);
-    return isVerified && !progress.damaged() ? progress.archivedOffset() : log.chain().trimOffset();
+    if (!isVerified || progress.damaged()) {
+      return log.chain().trimOffset();
+    }
+    // A tailing reader or an archiver compares the entry before its position, which must not need
+    // the store.
+    return ArchiveReference.isServed(topic)
+        ? Math.max(0, progress.archivedOffset() - 1)
+        : progress.archivedOffset();
+  }
+
+  /** Returns the offsets that an archiver has verified, in whichever history. */
+  public static List<OffsetRange> listArchivedRanges(TopicDescriptor topic, LogRecord log) {
+    return topic.archive().isEnabled()
+        ? OffsetRanges.createRanges(
+            topic.archive().startOffsets().get(log.index()),
+            ArchiveProgress.findProgress(topic, log).archivedOffset())
+        : List.of();
   }
 
   /** Returns the id, positive and below 2^53, under which new objects of {@code log} are stored. */

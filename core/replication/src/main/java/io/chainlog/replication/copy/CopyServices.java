@@ -3,6 +3,7 @@ package io.chainlog.replication.copy;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ChainTable;
 import io.chainlog.replication.ClusterClock;
+import io.chainlog.replication.LogArchive;
 import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.MemoryLimits;
 import io.chainlog.replication.PeerMessenger;
@@ -16,6 +17,7 @@ import io.chainlog.storage.NodeStore;
 public record CopyServices(
     LogStore log,
     LogBounds bounds,
+    LogArchive archive,
     PeerMessenger messenger,
     Scheduler scheduler,
     NodeStore store,

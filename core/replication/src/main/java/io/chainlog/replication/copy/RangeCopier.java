@@ -44,6 +44,7 @@ public final class RangeCopier {
   private final CopySources sources;
   private final ReadThroughLog readThroughLog;
   private final GapWriter gapWriter;
+  private final ArchiveCopier archiveCopier;
   private final RateMeter copiedBytes;
   private final CopyLimiter limiter;
   private final List<CopyStream> streams = new ArrayList<>();
@@ -72,6 +73,7 @@ public final class RangeCopier {
             services.log(), services.messenger(), services.scheduler(), services.table());
     this.readThroughLog = new ReadThroughLog(services, sources);
     this.gapWriter = new GapWriter(log, services.clock(), services.requestIds());
+    this.archiveCopier = new ArchiveCopier(services, this::recordCopy, this::computeLimitWaitNanos);
     this.copiedBytes = new RateMeter(services.scheduler().getMonotonicNanos());
     this.limiter = new CopyLimiter(services.scheduler().getMonotonicNanos());
   }
@@ -83,6 +85,7 @@ public final class RangeCopier {
   public void setConfiguration(@Nullable ChainConfiguration configuration) {
     this.configuration = configuration;
     readThroughLog.setConfiguration(configuration);
+    archiveCopier.setConfiguration(configuration);
     if (configuration == null) {
       ticksWithoutSource = 0;
       List.copyOf(streams).forEach(this::closeStream);
@@ -102,6 +105,8 @@ public final class RangeCopier {
       gapWriter.executeLoss(configuration);
     }
     List<OffsetRange> missingRanges = log.getMissingRanges();
+    archiveCopier.handleTick(
+        missingRanges.isEmpty() ? !services.requestIds().isSearching() : hasNoHolder());
     updateDeadline(missingRanges);
     if (configuration == null || (streams.isEmpty() && missingRanges.isEmpty())) {
       ticksWithoutSource = 0;
@@ -174,7 +179,7 @@ public final class RangeCopier {
         remainingBytes,
         copiedBytes.getTotal(),
         bytesPerSecond,
-        missingRanges.isEmpty() ? CopyProgress.Blocker.NONE : findBlocker(),
+        missingRanges.isEmpty() ? findIdBlocker() : findBlocker(),
         deadline != null
             && deadline.isMissed(
                 services.scheduler().getMonotonicNanos(), copiedBytes.getTotal(), remainingBytes));
@@ -210,13 +215,26 @@ public final class RangeCopier {
     requiredBytesPerSecond = rate;
   }
 
+  private boolean hasNoHolder() {
+    return ticksWithoutSource * Ticks.TICK_NANOS >= SOURCE_TIMEOUT_NANOS;
+  }
+
+  /** The controllers count on the archive for request ids too, until the replica has tried it. */
+  private CopyProgress.Blocker findIdBlocker() {
+    return !log.hasDeduplicationState() && archiveCopier.hasFailed()
+        ? CopyProgress.Blocker.NO_SOURCE
+        : CopyProgress.Blocker.NONE;
+  }
+
   private CopyProgress.Blocker findBlocker() {
     if (configuration == null) {
       return CopyProgress.Blocker.NO_ROLE;
     } else if (streams.isEmpty() && !listRestrictedRanges(configuration).isEmpty()) {
       return CopyProgress.Blocker.RESTRICTED;
-    } else if (ticksWithoutSource * Ticks.TICK_NANOS >= SOURCE_TIMEOUT_NANOS) {
-      return CopyProgress.Blocker.NO_SOURCE;
+    } else if (hasNoHolder()) {
+      return archiveCopier.hasUntriedRanges()
+          ? CopyProgress.Blocker.ARCHIVE
+          : CopyProgress.Blocker.NO_SOURCE;
     } else if (services.store().isDiskFull()) {
       return CopyProgress.Blocker.DISK_FULL;
     } else if (computeLimitWaitNanos() > 0) {
@@ -371,7 +389,7 @@ public final class RangeCopier {
             holder -> streams.stream().filter(other -> other.isWaitingFor(holder)).count());
   }
 
-  private void storeBatches(CopyStream stream, List<RecordBatch> batches) {
+  private void recordCopy(List<RecordBatch> batches) {
     long byteCount = RecordBatch.countBytes(batches);
     copiedBytes.addAmount(byteCount);
     batches.forEach(batch -> copiedEntryCount += batch.isGap() ? 0 : batch.getEntryCount());
@@ -379,6 +397,10 @@ public final class RangeCopier {
         byteCount,
         services.table().getCopyLimitBytesPerSecond(),
         services.scheduler().getMonotonicNanos());
+  }
+
+  private void storeBatches(CopyStream stream, List<RecordBatch> batches) {
+    recordCopy(batches);
     log.fillBatches(
         batches,
         () -> {

@@ -3,6 +3,7 @@ package io.chainlog.replication.dedup;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.LogArchive;
 import io.chainlog.storage.LogStore;
 
 /** Shares one replica's deduplication state with the other holders, in both directions. */
@@ -14,12 +15,16 @@ public final class RequestIdExchange {
 
   /** Creates the exchange. {@code importListener} runs when an import has completed. */
   public RequestIdExchange(
-      LogStore log, HolderDirectory holders, Scheduler scheduler, Runnable importListener) {
+      LogStore log,
+      HolderDirectory holders,
+      LogArchive archive,
+      Scheduler scheduler,
+      Runnable importListener) {
     highestIdCopier =
         new ClientIndexCopier(log, holders, scheduler, /* exact= */ false, importListener);
     exactIdCopier =
         new ClientIndexCopier(log, holders, scheduler, /* exact= */ true, importListener);
-    locator = new RequestLocator(log, holders, scheduler);
+    locator = new RequestLocator(log, holders, archive, scheduler);
     source = new RequestIdSource(log, holders);
   }
 

@@ -4,8 +4,10 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.archive.ArchiveResult;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.LogArchive;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.LookupResult;
 import io.chainlog.storage.StoredEntry;
@@ -36,15 +38,17 @@ public final class RequestLocator {
 
   private final LogStore log;
   private final HolderDirectory holders;
+  private final LogArchive archive;
   private final Scheduler scheduler;
   private final Map<Long, Lookup> lookups = new LinkedHashMap<>();
   private boolean checkScheduled;
   private long lastLookupId;
   private long lastOwnResultNanos;
 
-  RequestLocator(LogStore log, HolderDirectory holders, Scheduler scheduler) {
+  RequestLocator(LogStore log, HolderDirectory holders, LogArchive archive, Scheduler scheduler) {
     this.log = log;
     this.holders = holders;
+    this.archive = archive;
     this.scheduler = scheduler;
     // A replica that was deleted and created again must not accept its predecessor's replies.
     this.lastLookupId = scheduler.getMonotonicNanos();
@@ -55,7 +59,8 @@ public final class RequestLocator {
    * Like {@link LogStore#findRequest}. It is {@code Undetermined} after 2 s without an answer.
    *
    * @param comparedBytes how many bytes of the stored batch, from the request's entry on, the
-   *     caller reads. A holder sends only the entries that fit without their extensions.
+   *     caller reads. A holder sends only the entries that fit without their extensions. If it is
+   *     0, the archive is not searched, so a new append never waits for it.
    */
   public void findRequest(
       byte[] clientId, long requestId, int comparedBytes, Consumer<LookupResult> callback) {
@@ -186,13 +191,31 @@ public final class RequestLocator {
       }
     }
 
+    private void searchArchive() {
+      archive.findExpiredRequest(
+          clientId,
+          requestId,
+          result ->
+              callback.accept(
+                  result instanceof ArchiveResult.Success<LookupResult> success
+                      ? success.value()
+                      : new LookupResult.Undetermined(
+                          /* committed= */ true,
+                          OffsetRanges.createRanges(0, commitOffset),
+                          /* undecidable= */ false)));
+    }
+
     private void finishLookup(LookupResult result) {
       if (lookups.remove(lookupId) != null) {
         boolean isLost =
             result instanceof LookupResult.Found found
                 && OffsetRanges.findRange(holders.getAcceptedLosses(), found.entry().offset())
                     != null;
-        callback.accept(isLost ? new LookupResult.Expired() : result);
+        if (result instanceof LookupResult.Expired && comparedBytes > 0) {
+          searchArchive();
+        } else {
+          callback.accept(isLost ? new LookupResult.Expired() : result);
+        }
       }
     }
   }

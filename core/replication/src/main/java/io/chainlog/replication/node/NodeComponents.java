@@ -3,6 +3,7 @@ package io.chainlog.replication.node;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.archive.ArchiveSource;
 import io.chainlog.cluster.memory.ByteBudget;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ChainTable;
@@ -39,6 +40,7 @@ final class NodeComponents implements PeerMessenger {
   private final SubscriptionLimit subscriptionLimit;
   private final PeerHealthMonitor health;
   private final BulkPacer bulkPacer;
+  private final ArchiveSource archiveSource;
   private final WorkScheduler workScheduler;
   private final DataDestroyer destroyer;
   private final ClusterClock clock;
@@ -73,6 +75,8 @@ final class NodeComponents implements PeerMessenger {
             environment.getMinimumFailureTimeoutNanos());
     this.destroyer = new DataDestroyer(identity, store, table::findChain);
     this.bulkPacer = new BulkPacer(scheduler);
+    this.archiveSource =
+        environment.createArchiveSource(scheduler, memoryLimits.getArchiveReadBytes());
   }
 
   @Override
@@ -142,6 +146,10 @@ final class NodeComponents implements PeerMessenger {
 
   long getCopyDeadlineNanos() {
     return environment.getCopyDeadlineNanos();
+  }
+
+  ArchiveSource getArchiveSource() {
+    return archiveSource;
   }
 
   BulkPacer getBulkPacer() {

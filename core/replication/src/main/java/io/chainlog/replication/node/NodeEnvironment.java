@@ -5,6 +5,8 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ShutdownRecord;
+import io.chainlog.cluster.archive.ArchiveSource;
+import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.MemoryLimits;
 import io.chainlog.replication.health.FailureTimeouts;
 import java.time.Duration;
@@ -35,6 +37,9 @@ public interface NodeEnvironment {
 
   /** Sends a poll, and connects if needed. It may be dropped. */
   void sendPoll(String controllerAddress, Poll poll);
+
+  /** Creates the node's one access to archives, with caches of {@code maxBytes}. */
+  ArchiveSource createArchiveSource(Scheduler scheduler, long maxBytes);
 
   /** Returns the size of the heap, from which the {@link MemoryLimits} derive. */
   default long getMaxHeapBytes() {

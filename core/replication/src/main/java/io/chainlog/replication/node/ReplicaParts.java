@@ -2,6 +2,7 @@ package io.chainlog.replication.node;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.replication.LogAppender;
+import io.chainlog.replication.LogArchive;
 import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.RequestRefuser;
 import io.chainlog.replication.append.AppendPipeline;
@@ -26,6 +27,7 @@ final class ReplicaParts {
   private final NodeComponents node;
   private final LogStore log;
   private final LogBounds bounds;
+  private final LogArchive archive;
   private final Runnable flushRequester;
   private final LogAppender appender;
   private final RequestRefuser refuser;
@@ -37,12 +39,13 @@ final class ReplicaParts {
     this.node = node;
     this.log = log;
     this.bounds = new LogBounds(node.getTable(), log);
+    this.archive = new LogArchive(node.getTable(), log, node.getArchiveSource());
     this.flushRequester = flushRequester;
     this.appender = new LogAppender(log, node.getScheduler());
     this.refuser = new RequestRefuser(node.getIdentity().nodeId(), node.getTable(), log.getLogId());
     this.holders = new TableHolderDirectory(node.getTable(), node, log);
     this.requestIds =
-        new RequestIdExchange(log, holders, node.getScheduler(), node::requestUrgentPoll);
+        new RequestIdExchange(log, holders, archive, node.getScheduler(), node::requestUrgentPoll);
     this.chainServices =
         new ChainServices(
             log,
@@ -84,6 +87,7 @@ final class ReplicaParts {
             log,
             bounds,
             copier.getReadThroughLog(),
+            archive,
             refuser,
             node.getScheduler(),
             node.getClock(),
@@ -102,6 +106,7 @@ final class ReplicaParts {
         new CopyServices(
             log,
             bounds,
+            archive,
             node,
             node.getScheduler(),
             node.getStore(),

@@ -23,13 +23,13 @@ import java.util.function.LongSupplier;
  */
 final class ReadQueries {
   /** An interleaved log costs a disk request for each batch, and other reads wait behind them. */
-  private static final int MAX_READ_BYTES = 1 << 20;
+  static final int MAX_READ_BYTES = 1 << 20;
 
   /** A smaller read occupies the disk about as long as a sync does, so it is not paced. */
   private static final int MIN_PACED_BYTES = 32 << 10;
 
   /** After this wait for the pacer the client has probably asked another member. */
-  private static final long PACING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  static final long PACING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int MAX_DISK_QUERY_COUNT = 4096;
 
@@ -38,6 +38,7 @@ final class ReadQueries {
   private final LogBounds bounds;
   private final ReadBarrier barrier;
   private final ReadRefusals refusals;
+  private final ArchiveQueries archiveQueries;
   private int diskQueryCount;
 
   ReadQueries(ReadServices services, ReadBarrier barrier, ReadRefusals refusals) {
@@ -46,6 +47,7 @@ final class ReadQueries {
     this.bounds = services.bounds();
     this.barrier = barrier;
     this.refusals = refusals;
+    this.archiveQueries = new ArchiveQueries(services, refusals);
   }
 
   void handleQuery(ClientConnection connection, Request.LogRequest request) {
@@ -101,6 +103,9 @@ final class ReadQueries {
       refusals.refuseOffset(connection, correlationId, fromOffset);
     } else if (fromOffset == log.getCommitOffset()) {
       connection.sendResponse(new Response.Entries(correlationId, List.of(), latestOffset));
+    } else if (bounds.isServedFromArchive(fromOffset)) {
+      archiveQueries.readEntries(
+          connection, read, batches -> sendEntries(connection, read, batches, latestOffset));
     } else if (beginDiskQuery(connection, correlationId)) {
       long toOffset = Math.min(log.getCommitOffset(), fromOffset + read.maxEntries());
       scheduleRead(connection, read, toOffset, latestOffset);
@@ -152,6 +157,14 @@ final class ReadQueries {
       List<RecordBatch> batches,
       long latestOffset) {
     diskQueryCount--;
+    sendEntries(connection, read, batches, latestOffset);
+  }
+
+  private void sendEntries(
+      ClientConnection connection,
+      Request.Read read,
+      List<RecordBatch> batches,
+      long latestOffset) {
     List<RecordBatch> readable =
         refusals.selectBatchesOrRefuse(
             connection, read.correlationId(), read.fromOffset(), batches);
@@ -209,15 +222,7 @@ final class ReadQueries {
                         new Response.QueryResult(correlationId, found.entry().offset()));
                 case LookupResult.Absent _ ->
                     connection.sendResponse(new Response.QueryResult(correlationId, -1));
-                case LookupResult.Expired _ ->
-                    services
-                        .refuser()
-                        .refuseRequest(
-                            connection,
-                            correlationId,
-                            ErrorCode.REQUEST_EXPIRED,
-                            "requestId=%d was used by a trimmed or lost entry"
-                                .formatted(query.requestId()));
+                case LookupResult.Expired _ -> archiveQueries.findExpiredRequest(connection, query);
                 case LookupResult.Undecidable _ ->
                     services
                         .refuser()
@@ -267,18 +272,15 @@ final class ReadQueries {
     LongConsumer responder =
         offset -> {
           diskQueryCount--;
-          if (offset < 0
+          if (offset >= 0
+              && isTimeTrimmed(query.timestampMs(), offset)
+              && bounds.getStartOffset() < log.getStartOffset()) {
+            archiveQueries.findTimestamp(connection, query);
+          } else if (offset < 0
               || (isTimeTrimmed(query.timestampMs(), offset) && log.isTrimBoundaryPending())) {
             refusals.refuseTemporarily(connection, query.correlationId(), ErrorCode.NOT_SERVING);
           } else if (isTimeTrimmed(query.timestampMs(), offset)) {
-            services
-                .refuser()
-                .refuseRequest(
-                    connection,
-                    query.correlationId(),
-                    ErrorCode.OFFSET_TRIMMED,
-                    "entries at or after timestampMs=%d may have been trimmed; the log starts at startOffset=%d"
-                        .formatted(query.timestampMs(), log.getStartOffset()));
+            refusals.refuseTrimmedTime(connection, query);
           } else {
             connection.sendResponse(
                 new Response.QueryResult(

@@ -2,12 +2,14 @@ package io.chainlog.replication.read;
 
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.cluster.archive.ArchiveResult;
 import io.chainlog.protocol.DeletedOffsetMessage;
 import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LostEndMessage;
 import io.chainlog.protocol.LostRangeMessage;
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.protocol.Request;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.RequestRefuser;
@@ -44,6 +46,25 @@ final class ReadRefusals {
         "node %s %s (logId=%d)".formatted(refuser.getNodeId(), cause, log.getLogId()));
   }
 
+  void refuseTrimmedTime(ClientConnection connection, Request.FindTimestamp query) {
+    refuser.refuseRequest(
+        connection,
+        query.correlationId(),
+        ErrorCode.OFFSET_TRIMMED,
+        "entries at or after timestampMs=%d may have been trimmed; the log starts at startOffset=%d"
+            .formatted(query.timestampMs(), bounds.getStartOffset()));
+  }
+
+  /** Never {@code OFFSET_TRIMMED}, after which a reader would skip entries. */
+  void refuseArchiveRead(
+      ClientConnection connection, int correlationId, ArchiveResult.Failure<?> failure) {
+    refuser.refuseRequest(
+        connection,
+        correlationId,
+        failure.isCorrupt() ? ErrorCode.ARCHIVE_CORRUPT : ErrorCode.UNAVAILABLE,
+        "node %s cannot read the archive: %s".formatted(refuser.getNodeId(), failure.message()));
+  }
+
   /** Refuses an offset that is trimmed, missing here, or (after a read barrier) past the end. */
   void refuseOffset(ClientConnection connection, int correlationId, long offset) {
     if (offset >= 0 && offset < bounds.getFirstOffset()) {
@@ -55,7 +76,7 @@ final class ReadRefusals {
       return;
     }
     boolean isLastTrimmed = offset >= 0 && offset == log.getStartOffset() - 1;
-    if ((offset >= log.getStartOffset() && offset <= log.getCommitOffset())
+    if ((offset >= bounds.getStartOffset() && offset <= log.getCommitOffset())
         || (isLastTrimmed && log.isTrimBoundaryPending())) {
       refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
       return;

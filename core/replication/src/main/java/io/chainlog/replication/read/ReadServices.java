@@ -3,6 +3,7 @@ package io.chainlog.replication.read;
 import io.chainlog.cluster.memory.ByteBudget;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ClusterClock;
+import io.chainlog.replication.LogArchive;
 import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.RequestRefuser;
 import io.chainlog.replication.SubscriptionLimit;
@@ -19,6 +20,7 @@ public record ReadServices(
     LogStore log,
     LogBounds bounds,
     ReadThroughLog readThroughLog,
+    LogArchive archive,
     RequestRefuser refuser,
     Scheduler scheduler,
     ClusterClock clock,

@@ -1,5 +1,6 @@
 package io.chainlog.replication.read;
 
+import io.chainlog.cluster.archive.ArchiveResult;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
@@ -22,6 +23,12 @@ final class ReplicaSubscription {
   /** A tailing reader can leave the cache in a failover, and must catch up before any replay. */
   private static final long MAX_TAILING_LAG_MS = 10_000;
 
+  private enum ArchiveRead {
+    NONE,
+    CALLING,
+    WAITING
+  }
+
   private final ReadServices services;
   private final LogStore log;
   private final ReadBarrier barrier;
@@ -35,6 +42,7 @@ final class ReplicaSubscription {
   private long lastSendNanos;
   private boolean heartbeatPending;
   private boolean closed;
+  private ArchiveRead archiveRead = ArchiveRead.NONE;
 
   /** Whether entries wait for a heartbeat to renew the {@link ReadLease}. */
   private boolean waitingForLease;
@@ -134,18 +142,75 @@ final class ReplicaSubscription {
         requestHeartbeat();
         return;
       }
+      // A change of the archive must not start a second read of this offset.
+      if (archiveRead != ArchiveRead.NONE || services.bounds().isServedFromArchive(nextOffset)) {
+        if (!readArchive()) {
+          return;
+        }
+        continue;
+      }
       List<RecordBatch> batches =
           nextOffset < services.bounds().getStartOffset() ? List.of() : pollBatches();
       if (batches == null) {
         return;
       }
-      List<RecordBatch> readable =
-          refusals.selectBatchesOrRefuse(connection, correlationId, nextOffset, batches);
-      if (readable.isEmpty()) {
-        cancelSubscription();
-      } else {
-        sendBatches(readable);
-      }
+      sendOrRefuse(batches);
+    }
+  }
+
+  private void sendOrRefuse(List<RecordBatch> batches) {
+    List<RecordBatch> readable =
+        refusals.selectBatchesOrRefuse(connection, correlationId, nextOffset, batches);
+    if (readable.isEmpty()) {
+      cancelSubscription();
+    } else {
+      sendBatches(readable);
+    }
+  }
+
+  /** Returns whether the archive's cache has answered at once. */
+  private boolean readArchive() {
+    BandwidthShare share = services.workScheduler().getReplayShare();
+    if (archiveRead != ArchiveRead.NONE) {
+      return false;
+    } else if (!share.hasCapacity()) {
+      share.awaitCapacity(capacityWaiter);
+      return false;
+    }
+    readAhead.discardReads();
+    replaying = true;
+    archiveRead = ArchiveRead.CALLING;
+    services
+        .archive()
+        .readTrimmedBatches(
+            nextOffset,
+            (int) Math.min(creditBytes, BulkPacer.CHUNK_BYTES),
+            this::handleArchiveResult);
+    if (archiveRead == ArchiveRead.CALLING) {
+      archiveRead = ArchiveRead.WAITING;
+    }
+    return archiveRead == ArchiveRead.NONE;
+  }
+
+  /**
+   * Batches that cannot be sent now stay only in the archive's cache, which bounds their memory.
+   */
+  private void handleArchiveResult(ArchiveResult<List<RecordBatch>> result) {
+    if (archiveRead == ArchiveRead.WAITING) {
+      services.flushRequester().run();
+    }
+    archiveRead = ArchiveRead.NONE;
+    if (result instanceof ArchiveResult.Failure<List<RecordBatch>> failure && !closed) {
+      cancelSubscription();
+      refusals.refuseArchiveRead(connection, correlationId, failure);
+    } else if (result instanceof ArchiveResult.Success<List<RecordBatch>> success
+        && canSend()
+        && barrier.hasLease()) {
+      services
+          .workScheduler()
+          .getReplayShare()
+          .recordBytes(RecordBatch.countBytes(success.value()));
+      sendOrRefuse(success.value());
     }
   }
 

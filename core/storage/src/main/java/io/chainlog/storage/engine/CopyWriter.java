@@ -222,6 +222,9 @@ final class CopyWriter {
     }
     checkpoints.requestCheckpoint(Priority.LATER);
     for (Request request : taken) {
+      if (request.source == null) {
+        request.batches.forEach(request.log::coverTrimmedBatch);
+      }
       if (request.source == null && request.log.getMissingRanges().isEmpty()) {
         checkpoints.requestCheckpoint(Priority.NOW);
       }

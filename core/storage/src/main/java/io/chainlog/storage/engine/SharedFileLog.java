@@ -353,6 +353,11 @@ final class SharedFileLog implements LogStore {
   }
 
   @Override
+  public List<OffsetRange> listRangesWithoutIds() {
+    return state.clients.exactIds.listUncoveredRanges();
+  }
+
+  @Override
   public @Nullable ClientImport startClientImport(boolean exact) {
     return clientImporter.startImport(exact);
   }
@@ -449,6 +454,17 @@ final class SharedFileLog implements LogStore {
     }
     boolean wasIncomplete = !state.decidesAllRequests();
     if (state.addCopiedBatch(batch, dataFile, position) && wasIncomplete) {
+      recordCoverageChange();
+    }
+  }
+
+  /** Adds the request ids of {@code batch} if it is this log's own and trimmed. */
+  void coverTrimmedBatch(RecordBatch batch) {
+    if (!isDeleted()
+        && !batch.isGap()
+        && batch.getEndOffset() <= state.startOffset
+        && state.isOwnBatch(batch)
+        && state.coverBatch(batch)) {
       recordCoverageChange();
     }
   }

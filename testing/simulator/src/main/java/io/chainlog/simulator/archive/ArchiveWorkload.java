@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.read.ArchivedLog;
-import io.chainlog.archive.store.MemoryObjectStore;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -29,8 +28,8 @@ public final class ArchiveWorkload implements AutoCloseable {
 
   private final SimulatedCluster cluster;
   private final EventLoop loop;
-  private final ObjectStore store = new MemoryObjectStore();
-  private final TrimmedEntriesAreArchived invariant = new TrimmedEntriesAreArchived(store);
+  private final ObjectStore store;
+  private final TrimmedEntriesAreArchived invariant;
   private final List<SimulatedArchiver> archivers = new ArrayList<>();
   private FaultyObjectStore.StoreFaults storeFaults = FaultyObjectStore.StoreFaults.NONE;
   private @Nullable Operator operator;
@@ -40,11 +39,14 @@ public final class ArchiveWorkload implements AutoCloseable {
   private boolean hasFaults;
   private boolean hasInjectedDamage;
   private boolean isRemoving;
+  private boolean isTrimming = true;
   private boolean isClosed;
 
   public ArchiveWorkload(SimulatedCluster cluster) {
     this.cluster = cluster;
     this.loop = cluster.getLoop();
+    store = cluster.getBucket().getStore();
+    invariant = new TrimmedEntriesAreArchived(store);
   }
 
   /** Must precede the first trim, which must wait for {@link #isEnabled}. */
@@ -71,9 +73,20 @@ public final class ArchiveWorkload implements AutoCloseable {
     return isEnabled;
   }
 
+  public void setTrimming(boolean value) {
+    isTrimming = value;
+  }
+
+  /** Opens the history that the last status shows. */
+  public ArchivedLog openLog(int logIndex) {
+    ArchiveStatus archive = requireNonNull(status);
+    ArchivedLogStatus log = archive.logs().get(logIndex);
+    return ArchivedLog.openHistory(store, locateLog(archive, log), log.historyId());
+  }
+
   public void stopFaults() {
     hasFaults = false;
-    storeFaults = FaultyObjectStore.StoreFaults.NONE;
+    setStoreFaults(FaultyObjectStore.StoreFaults.NONE);
   }
 
   /** Returns whether the last status shows every committed entry as archived. */
@@ -92,11 +105,10 @@ public final class ArchiveWorkload implements AutoCloseable {
   public void checkAndRemoveArchive() {
     ArchiveStatus archive = requireNonNull(status);
     for (ArchivedLogStatus log : archive.logs()) {
-      TrimmedEntriesAreArchived.checkScan(
-          ArchivedLog.openHistory(store, locateLog(archive, log), log.historyId()),
-          getReferenceLog(archive, log));
+      TrimmedEntriesAreArchived.checkScan(openLog(log.log()), getReferenceLog(archive, log));
     }
     isRemoving = true;
+    setServed(false);
   }
 
   public boolean isRemoved() {
@@ -128,8 +140,10 @@ public final class ArchiveWorkload implements AutoCloseable {
       requireNonNull(operator)
           .sendRequest(
               new AdminRequest.SetArchive(Operator.TOPIC, enables ? URL : "", false, false),
-              response ->
-                  isEnabled = response instanceof AdminResponse.Result ? enables : isEnabled);
+              response -> {
+                isEnabled = response instanceof AdminResponse.Result ? enables : isEnabled;
+                setServed(isEnabled && !isRemoving);
+              });
     } else if (isEnabled && status != null && loop.getNowNanos() >= nextRepairNanos) {
       status.logs().stream()
           .map(ArchivedLogStatus::failure)
@@ -158,18 +172,32 @@ public final class ArchiveWorkload implements AutoCloseable {
     switch (loop.getRandom().nextInt(10)) {
       case 0, 1 -> archiver.killProcess();
       case 2, 3 -> archiver.pauseProcess(EventLoop.convertMillis(loop.drawLogUniform(10, 4000)));
-      case 4 -> storeFaults = new FaultyObjectStore.StoreFaults(1, 0);
-      case 5 -> storeFaults = new FaultyObjectStore.StoreFaults(0.05, 0);
+      case 4 -> setStoreFaults(new FaultyObjectStore.StoreFaults(1, 0));
+      case 5 -> setStoreFaults(new FaultyObjectStore.StoreFaults(0.05, 0));
       case 6 -> {
-        storeFaults = new FaultyObjectStore.StoreFaults(0, 0.3);
+        setStoreFaults(new FaultyObjectStore.StoreFaults(0, 0.3));
         hasInjectedDamage = true;
       }
-      default -> storeFaults = FaultyObjectStore.StoreFaults.NONE;
+      default -> setStoreFaults(FaultyObjectStore.StoreFaults.NONE);
     }
   }
 
+  /** Half of the outages leave the nodes' requests without an answer. */
+  private void setStoreFaults(FaultyObjectStore.StoreFaults faults) {
+    storeFaults = faults;
+    cluster.getBucket().setFailureProbability(faults.failureProbability());
+    cluster.getBucket().setStalled(faults.failureProbability() == 1 && loop.drawChance(0.5));
+  }
+
+  private void setServed(boolean isServed) {
+    cluster
+        .getChains()
+        .forEach(
+            chain -> cluster.getChecker().getLog(chain.logId()).setServedFromArchive(isServed));
+  }
+
   private void requestTrim() {
-    if (isEnabled && !isRemoving && status != null) {
+    if (isEnabled && isTrimming && !isRemoving && status != null) {
       ArchivedLogStatus log = loop.drawElement(status.logs());
       long offset = loop.drawChance(0.5) ? log.archivedOffset() : log.commitOffset();
       requireNonNull(operator)

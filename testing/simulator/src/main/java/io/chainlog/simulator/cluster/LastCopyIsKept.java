@@ -58,7 +58,7 @@ final class LastCopyIsKept {
       if (!log.isDeleted()
           && log.containsBatch(copy.batch())
           && log.findSkippedRange(copy.batch().getFirstOffset()) == null
-          && copy.batch().getEndOffset() > log.getTrimOffset()) {
+          && log.needsReplica(copy.batch())) {
         removedCopies.add(copy);
       }
     }

@@ -1,12 +1,15 @@
 package io.chainlog.simulator.cluster;
 
+import io.chainlog.archive.serve.ArchiveReader;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ShutdownRecord;
+import io.chainlog.cluster.archive.ArchiveSource;
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.node.NodeCore;
 import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.simulator.invariant.ObservedNode;
@@ -238,6 +241,15 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
     while (runtime.isAlive() && !outbox.isEmpty()) {
       outbox.remove().run();
     }
+  }
+
+  @Override
+  public ArchiveSource createArchiveSource(Scheduler scheduler, long maxBytes) {
+    // With so little memory, results are evicted between the reads of a replay.
+    return new ArchiveReader(
+        cluster.getBucket().createExecutor(this::submitTask),
+        scheduler,
+        Math.min(maxBytes, 1 << 20));
   }
 
   @Override

@@ -90,7 +90,7 @@ public final class ReplicaVerifier {
     boolean valid =
         result instanceof LookupResult.Found found
             ? found.entry().offset() == entry.offset()
-            : log.isRemoved(entry)
+            : log.isRemovedFromReplicas(entry)
                 && (result instanceof LookupResult.Expired
                     || (result instanceof LookupResult.Undecidable
                         && !log.getLostRanges().isEmpty()));

@@ -35,6 +35,7 @@ public final class SimulatedCluster {
   private static final String GATEWAY_PREFIX = "gateway";
 
   private final EventLoop loop;
+  private final SimulatedBucket bucket;
   private final Network network;
   private final RareStateCounter rareStates = new RareStateCounter();
   private final InvariantChecker checker;
@@ -57,6 +58,7 @@ public final class SimulatedCluster {
 
   public SimulatedCluster(EventLoop loop, ClusterShape shape) {
     this.loop = loop;
+    this.bucket = new SimulatedBucket(loop);
     this.shape = shape;
     this.network = new Network(loop, shape.networkLatencyNanos());
     this.checker = new InvariantChecker(loop, shape.minChainLength(), rareStates);
@@ -231,6 +233,10 @@ public final class SimulatedCluster {
   public void setChainLength(int chainLength, int minChainLength) {
     shape = shape.withChainLength(chainLength, minChainLength);
     checker.setMinChainLength(minChainLength);
+  }
+
+  public SimulatedBucket getBucket() {
+    return bucket;
   }
 
   public Network getNetwork() {

@@ -40,8 +40,10 @@ public final class ReferenceLog {
 
   private List<OffsetRange> destroyedRanges = List.of();
   private List<OffsetRange> lostRanges = List.of();
+  private List<OffsetRange> archiveOnlyRanges = List.of();
   private boolean deletionRequested;
   private boolean deleted;
+  private boolean isServedFromArchive;
 
   ReferenceLog(int logId) {
     this.logId = logId;
@@ -89,7 +91,14 @@ public final class ReferenceLog {
 
   /** Returns the highest offset below which a node may refuse reads as trimmed. */
   public long getStartOffset() {
-    return Math.max(trimOffset, firstOffset);
+    return isServedFromArchive ? firstOffset : Math.max(trimOffset, firstOffset);
+  }
+
+  /**
+   * Sets whether the log has had an archive since before its first trim, and every node knows it.
+   */
+  public void setServedFromArchive(boolean value) {
+    isServedFromArchive = value;
   }
 
   /** Records that the log resumes from a replica that was rebuilt after the last trim. */
@@ -100,6 +109,17 @@ public final class ReferenceLog {
   /** Records that a fault may have destroyed every copy of {@code ranges}. */
   public void recordDestruction(List<OffsetRange> ranges) {
     destroyedRanges = OffsetRanges.mergeRanges(destroyedRanges, ranges);
+  }
+
+  /** Records that a fault has left only the archive's copy of {@code range}. */
+  public void recordLossOfReplicas(OffsetRange range) {
+    archiveOnlyRanges = OffsetRanges.mergeRanges(archiveOnlyRanges, List.of(range));
+  }
+
+  /** Returns whether a replica must keep the committed {@code batch}. */
+  public boolean needsReplica(RecordBatch batch) {
+    return batch.getEndOffset() > trimOffset
+        && OffsetRanges.findRange(archiveOnlyRanges, batch.getFirstOffset()) == null;
   }
 
   /** Returns the parts of {@code ranges} of which no fault has destroyed every copy. */
@@ -122,8 +142,13 @@ public final class ReferenceLog {
     return OffsetRanges.findRange(OffsetRanges.mergeRanges(lostRanges, skippedRanges), offset);
   }
 
-  /** Returns whether the entry was trimmed or given up. */
+  /** Returns whether clients can no longer get the entry. */
   public boolean isRemoved(CommittedEntry entry) {
+    return entry.offset() < getStartOffset() || findLostRange(entry.offset()) != null;
+  }
+
+  /** Returns whether the entry was trimmed or given up. */
+  public boolean isRemovedFromReplicas(CommittedEntry entry) {
     return entry.offset() < trimOffset || findLostRange(entry.offset()) != null;
   }
 

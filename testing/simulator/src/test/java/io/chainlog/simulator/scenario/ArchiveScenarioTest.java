@@ -4,29 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.admin.AdminRequest;
-import io.chainlog.simulator.archive.ArchiveWorkload;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.storage.memory.MemoryDirectory;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Archivers across changes of a log's history. */
-class ArchiveScenarioTest extends Scenario {
-  private ArchiveWorkload archive;
-
+class ArchiveScenarioTest extends ArchivedScenario {
   @BeforeEach
-  void startArchivedChain() {
-    startChain(3);
-    runFor(2_000);
-    archive = new ArchiveWorkload(cluster);
-    archive.startArchiving(operator);
-    archive.stopFaults();
-  }
-
-  @AfterEach
-  void stopArchivers() {
-    archive.close();
+  void startTrims() {
+    archive.setTrimming(true);
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -55,7 +42,9 @@ class ArchiveScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void continuesATrimmedLogAfterTheControllersAreLost() {
     appendEntries(20);
-    waitUntil("the log is trimmed to its end", () -> log.getTrimOffset() == log.getCommitOffset());
+    waitUntil(
+        "the log is trimmed to its last entry",
+        () -> log.getTrimOffset() == log.getCommitOffset() - 1);
     runFor(2_000);
     operator.setAdoptsNodeState(true);
     cluster.getConsensus().restoreLog(0);
@@ -66,7 +55,9 @@ class ArchiveScenarioTest extends Scenario {
 
   private void assertCompleteArchive() {
     waitUntil("the archive is complete", archive::isComplete);
-    waitUntil("the log is trimmed to its end", () -> log.getTrimOffset() == log.getCommitOffset());
+    waitUntil(
+        "the log is trimmed to its last entry",
+        () -> log.getTrimOffset() == log.getCommitOffset() - 1);
     runFor(100);
     archive.checkAndRemoveArchive();
   }

@@ -1,0 +1,286 @@
+package io.chainlog.archive.serve;
+
+import io.chainlog.archive.format.ArchiveObject;
+import io.chainlog.archive.format.EntryBlock;
+import io.chainlog.archive.format.LogLocation;
+import io.chainlog.archive.format.ObjectName;
+import io.chainlog.archive.read.ArchivedLog;
+import io.chainlog.archive.read.HistorySelector;
+import io.chainlog.archive.store.ArchiveIntegrityException;
+import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.archive.store.ObjectStoreException;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.archive.ArchiveReference;
+import io.chainlog.cluster.archive.ArchiveResult;
+import io.chainlog.cluster.archive.ArchiveSource;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.protocol.Scheduler;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves archives to one node. Its state belongs to the core thread, and only the tasks that it
+ * passes to the {@link ArchiveExecutor} block.
+ *
+ * <p>Reads, subscriptions and copies share one cache of runs of blocks. A reader that passes from
+ * one run to the next doubles the number of runs that are prefetched for it.
+ */
+public final class ArchiveReader implements ArchiveSource {
+  private static final int MAX_RUNNING_READ_COUNT = 16;
+  private static final int MAX_RUNNING_SEARCH_COUNT = 4;
+  private static final int MAX_PREFETCH_COUNT = 12;
+  private static final int MAX_SEQUENCE_COUNT = 1024;
+
+  /** Two footers of a typical object. */
+  private static final int OBJECT_BYTES = 64 << 10;
+
+  private static final int MAX_SEARCH_RESULT_COUNT = 64;
+
+  private record Position(ArchiveReference log, long offset) {}
+
+  private record Search(String name, ArchiveReference log, OffsetRange range, long argument) {}
+
+  private final ResultCache<Position, LinkedObject> objects;
+  private final ResultCache<Position, List<RecordBatch>> runs;
+  private final ResultCache<Search, Long> offsetSearches;
+  private final ResultCache<Search, List<LogPosition>> epochSearches;
+  private final RequestSearch requestSearch;
+  private final long maxPrefetchBytes;
+
+  /** By the end of a run that was read, the number of runs to prefetch for a reader of the next. */
+  private final SequencedMap<Position, Integer> prefetchCounts = new LinkedHashMap<>();
+
+  /** The caches hold about {@code maxBytes}, or one run if that is larger. */
+  public ArchiveReader(ArchiveExecutor executor, Scheduler scheduler, long maxBytes) {
+    long indexBytes = Math.min(maxBytes / 8, 256L * OBJECT_BYTES);
+    objects = new ResultCache<>(executor, scheduler, MAX_RUNNING_READ_COUNT, indexBytes);
+    runs = new ResultCache<>(executor, scheduler, MAX_RUNNING_READ_COUNT, maxBytes - indexBytes);
+    offsetSearches =
+        new ResultCache<>(executor, scheduler, MAX_RUNNING_SEARCH_COUNT, MAX_SEARCH_RESULT_COUNT);
+    epochSearches =
+        new ResultCache<>(executor, scheduler, MAX_RUNNING_SEARCH_COUNT, MAX_SEARCH_RESULT_COUNT);
+    requestSearch = new RequestSearch(executor, scheduler, this::findLogOpener);
+    maxPrefetchBytes = maxBytes / 2;
+  }
+
+  @Override
+  public void readBatches(
+      ArchiveReference log,
+      OffsetRange range,
+      int maxBytes,
+      Consumer<ArchiveResult<List<RecordBatch>>> callback) {
+    LinkedObject cached = findObject(log, range.fromOffset());
+    if (cached != null) {
+      readRun(cached, range, maxBytes, callback);
+      return;
+    }
+    objects.requestResult(
+        createObjectTask(log, range.fromOffset()),
+        result -> {
+          switch (result) {
+            case ArchiveResult.Success<LinkedObject>(LinkedObject object) ->
+                readRun(object, range, maxBytes, callback);
+            case ArchiveResult.Failure<LinkedObject> failure ->
+                callback.accept(failure.convertType());
+          }
+        });
+  }
+
+  @Override
+  public void findTimestamp(
+      ArchiveReference log,
+      OffsetRange range,
+      long timestampMs,
+      Consumer<ArchiveResult<Long>> callback) {
+    offsetSearches.requestResult(
+        createSearchTask(
+            new Search("timestamp", log, range, timestampMs),
+            archive -> IndexSearches.findTimestamp(archive, range, timestampMs)),
+        callback);
+  }
+
+  @Override
+  public void findRequest(
+      ArchiveReference log,
+      OffsetRange range,
+      byte[] clientId,
+      long requestId,
+      Consumer<ArchiveResult<Long>> callback) {
+    requestSearch.findRequest(log, range, clientId, requestId, callback);
+  }
+
+  @Override
+  public void findObjectStart(
+      ArchiveReference log, OffsetRange range, Consumer<ArchiveResult<Long>> callback) {
+    offsetSearches.requestResult(
+        createSearchTask(
+            new Search("object", log, range, 0),
+            archive ->
+                archive.listNames(range.fromOffset(), range.toOffset()).stream()
+                    .map(ObjectName::firstOffset)
+                    .findFirst()
+                    .orElse(range.toOffset())),
+        callback);
+  }
+
+  @Override
+  public void listEpochs(
+      ArchiveReference log,
+      OffsetRange range,
+      Consumer<ArchiveResult<List<LogPosition>>> callback) {
+    epochSearches.requestResult(
+        createSearchTask(
+            new Search("epochs", log, range, 0),
+            archive -> IndexSearches.listEpochs(archive, range)),
+        callback);
+  }
+
+  private void readRun(
+      LinkedObject object,
+      OffsetRange range,
+      int maxBytes,
+      Consumer<ArchiveResult<List<RecordBatch>>> callback) {
+    long offset = range.fromOffset();
+    OffsetRange gap = object.findGap(offset);
+    if (gap != null) {
+      long firstOffset = gap.countEntries() > Integer.MAX_VALUE ? offset : gap.fromOffset();
+      RecordBatch batch =
+          RecordBatch.createGap(
+              (int) Math.min(gap.toOffset() - firstOffset, Integer.MAX_VALUE),
+              /* epoch= */ 0,
+              firstOffset,
+              object.object().getFooter().findBlock(offset).lastTimestampMs());
+      callback.accept(new ArchiveResult.Success<>(List.of(batch)));
+      return;
+    }
+    List<EntryBlock> run = object.findRun(offset);
+    runs.requestResult(
+        createRunTask(object, run),
+        result ->
+            callback.accept(
+                result.mapValue(batches -> selectBatches(object.log(), batches, range, maxBytes))));
+    prefetchRuns(object, run, range.toOffset());
+  }
+
+  private static List<RecordBatch> selectBatches(
+      ArchivedLog log, List<RecordBatch> batches, OffsetRange range, int maxBytes) {
+    var selected = new ArrayList<RecordBatch>();
+    long offset = range.fromOffset();
+    long byteCount = 0;
+    for (RecordBatch batch : batches) {
+      if (batch.getEndOffset() <= offset) {
+        continue;
+      }
+      if (batch.getFirstOffset() > offset || log.findLostRange(offset) != null) {
+        break;
+      }
+      selected.add(batch);
+      offset = batch.getEndOffset();
+      byteCount += batch.getByteCount();
+      if (offset >= range.toOffset() || byteCount >= maxBytes) {
+        break;
+      }
+    }
+    return selected;
+  }
+
+  private void prefetchRuns(LinkedObject current, List<EntryBlock> currentRun, long endOffset) {
+    ArchiveReference log = current.reference();
+    int prefetchCount =
+        prefetchCounts.getOrDefault(new Position(log, currentRun.getFirst().firstOffset()), 0);
+    long offset = currentRun.getLast().endOffset();
+    prefetchCounts.putLast(
+        new Position(log, offset), Math.clamp(2L * prefetchCount, 2, MAX_PREFETCH_COUNT));
+    if (prefetchCounts.size() > MAX_SEQUENCE_COUNT) {
+      prefetchCounts.pollFirstEntry();
+    }
+    long byteCount = 0;
+    for (int count = 0;
+        count < prefetchCount && offset < endOffset && byteCount < maxPrefetchBytes;
+        count++) {
+      LinkedObject object = findObject(log, offset);
+      if (object == null) {
+        objects.prefetchResult(createObjectTask(log, offset));
+        return;
+      }
+      List<EntryBlock> run = object.findRun(offset);
+      ResultCache.Task<Position, List<RecordBatch>> task = createRunTask(object, run);
+      if (!runs.prefetchResult(task)) {
+        return;
+      }
+      byteCount += task.byteCount();
+      offset = run.getLast().endOffset();
+    }
+  }
+
+  private @Nullable LinkedObject findObject(ArchiveReference log, long offset) {
+    return objects.findValue(
+        object -> object.containsOffset(offset) && object.reference().equals(log));
+  }
+
+  private ResultCache.Task<Position, LinkedObject> createObjectTask(
+      ArchiveReference log, long offset) {
+    LinkedObject previous = findObject(log, offset - 1);
+    ArchiveObject known =
+        previous == null || previous.getEndOffset() != offset ? null : previous.successor();
+    return new ResultCache.Task<>(
+        new Position(log, offset),
+        log.url(),
+        OBJECT_BYTES,
+        findLogOpener(log)
+            .andThen(
+                archive ->
+                    LinkedObject.linkObject(
+                        log, archive, known != null ? known : archive.getObject(offset))));
+  }
+
+  private static ResultCache.Task<Position, List<RecordBatch>> createRunTask(
+      LinkedObject object, List<EntryBlock> run) {
+    return new ResultCache.Task<>(
+        new Position(object.reference(), run.getFirst().firstOffset()),
+        object.reference().url(),
+        // The minimum bounds the number of results.
+        Math.max(OBJECT_BYTES, run.stream().mapToLong(block -> block.section().rawBytes()).sum()),
+        _ -> object.object().readBlocks(run).stream().flatMap(List::stream).toList());
+  }
+
+  private <V> ResultCache.Task<Search, V> createSearchTask(
+      Search search, Function<ArchivedLog, V> function) {
+    return new ResultCache.Task<>(
+        search, search.log().url(), 1, findLogOpener(search.log()).andThen(function));
+  }
+
+  /** Returns a function for a task. It reads the history unless a cached object has it. */
+  private Function<ObjectStore, ArchivedLog> findLogOpener(ArchiveReference log) {
+    LinkedObject cached = objects.findValue(object -> object.reference().equals(log));
+    if (cached != null) {
+      return _ -> cached.log();
+    }
+    var location = new LogLocation(log.topic(), log.topicId(), log.logIndex());
+
+    return store ->
+        log.historyId() == 0
+            ? selectHistory(store, location)
+            : ArchivedLog.openHistory(store, location, log.historyId());
+  }
+
+  /**
+   * After an adoption the controllers know no history. An archiver's report ends any failure here.
+   */
+  private static ArchivedLog selectHistory(ObjectStore store, LogLocation location) {
+    try {
+      return HistorySelector.selectHistory(store, location, Set.of());
+    } catch (ArchiveIntegrityException | IllegalArgumentException e) {
+      throw new ObjectStoreException(
+          "no archiver has verified a history of log %s: %s".formatted(location, e.getMessage()),
+          e);
+    }
+  }
+}

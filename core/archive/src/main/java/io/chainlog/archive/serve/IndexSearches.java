@@ -1,0 +1,86 @@
+package io.chainlog.archive.serve;
+
+import io.chainlog.archive.format.ArchiveObject;
+import io.chainlog.archive.format.EntryBlock;
+import io.chainlog.archive.format.ObjectFooter;
+import io.chainlog.archive.format.ObjectName;
+import io.chainlog.archive.read.ArchivedLog;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.archive.ArchiveSource;
+import io.chainlog.protocol.RecordBatch;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Blocking binary searches over the footers of a range that the archive has. */
+final class IndexSearches {
+  private IndexSearches() {}
+
+  /** See {@link ArchiveSource#findTimestamp}. */
+  static long findTimestamp(ArchivedLog log, OffsetRange range, long timestampMs) {
+    ObjectName last = log.getObject(range.toOffset() - 1).getName();
+    long offset = Math.max(range.fromOffset(), log.findOffsetByTime(timestampMs, last));
+    // The end of the last entry that is older. It is the start of a gap that follows that entry.
+    long olderEndOffset = offset;
+    while (offset < range.toOffset()) {
+      ArchiveObject object = log.getObject(offset);
+      for (EntryBlock block : object.getFooter().blocks()) {
+        if (block.isGap() || block.endOffset() <= offset) {
+          continue;
+        }
+        if (block.lastTimestampMs() >= timestampMs) {
+          for (RecordBatch batch : object.readBlocks(List.of(block)).getFirst()) {
+            if (batch.getTimestampMs() < timestampMs) {
+              olderEndOffset = Math.max(olderEndOffset, batch.getEndOffset());
+            }
+          }
+          return Math.min(olderEndOffset, range.toOffset());
+        }
+        olderEndOffset = block.endOffset();
+      }
+      offset = object.getEnd().offset();
+    }
+    return Math.min(olderEndOffset, range.toOffset());
+  }
+
+  /** See {@link ArchiveSource#listEpochs}. */
+  static List<LogPosition> listEpochs(ArchivedLog log, OffsetRange range) {
+    var offsetsByEpoch = new TreeMap<Long, Long>();
+    collectEpochs(log, range, 0, Long.MAX_VALUE, offsetsByEpoch);
+    var epochsByOffset = new TreeMap<Long, LogPosition>();
+    offsetsByEpoch.forEach(
+        (epoch, offset) -> {
+          long firstOffset = Math.max(offset, range.fromOffset());
+          epochsByOffset.put(firstOffset, new LogPosition(epoch, firstOffset));
+        });
+    return List.copyOf(epochsByOffset.headMap(range.toOffset()).values());
+  }
+
+  /** Epochs never decrease, so no epoch begins between two entries of the same one. */
+  private static void collectEpochs(
+      ArchivedLog log,
+      OffsetRange range,
+      long previousEpoch,
+      long nextEpoch,
+      Map<Long, Long> offsetsByEpoch) {
+    if (range.countEntries() <= 0 || previousEpoch == nextEpoch) {
+      return;
+    }
+    ObjectFooter footer = log.getObject(range.fromOffset() + range.countEntries() / 2).getFooter();
+    List<LogPosition> epochs = footer.epochs();
+    epochs.forEach(start -> offsetsByEpoch.merge(start.epoch(), start.offset(), Math::min));
+    collectEpochs(
+        log,
+        new OffsetRange(range.fromOffset(), footer.getFirstOffset()),
+        previousEpoch,
+        epochs.isEmpty() ? nextEpoch : epochs.getFirst().epoch(),
+        offsetsByEpoch);
+    collectEpochs(
+        log,
+        new OffsetRange(footer.getEndOffset(), range.toOffset()),
+        epochs.isEmpty() ? previousEpoch : epochs.getLast().epoch(),
+        nextEpoch,
+        offsetsByEpoch);
+  }
+}

@@ -1,0 +1,127 @@
+package io.chainlog.replication;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.archive.ArchiveReference;
+import io.chainlog.cluster.archive.ArchiveResult;
+import io.chainlog.cluster.archive.ArchiveSource;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.LogStore;
+import io.chainlog.storage.LookupResult;
+import io.chainlog.storage.StoredEntry;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One replica's access to the archive of its log. Callbacks run as those of {@link ArchiveSource}.
+ */
+public final class LogArchive {
+  private final ChainTable table;
+  private final LogStore log;
+  private final LogBounds bounds;
+  private final ArchiveSource source;
+
+  public LogArchive(ChainTable table, LogStore log, ArchiveSource source) {
+    this.table = table;
+    this.log = log;
+    this.bounds = new LogBounds(table, log);
+    this.source = source;
+  }
+
+  /** Returns the offsets that the archive has or will have, which are none without an archive. */
+  public List<OffsetRange> listArchiveRanges() {
+    return OffsetRanges.createRanges(bounds.getArchiveStartOffset(), Long.MAX_VALUE);
+  }
+
+  public void readBatches(
+      OffsetRange range, int maxBytes, Consumer<ArchiveResult<List<RecordBatch>>> callback) {
+    callSource(callback, reference -> source.readBatches(reference, range, maxBytes, callback));
+  }
+
+  /** Reads from a trimmed {@code offset} up to at most the start of the replica. */
+  public void readTrimmedBatches(
+      long offset, int maxBytes, Consumer<ArchiveResult<List<RecordBatch>>> callback) {
+    readBatches(new OffsetRange(offset, log.getStartOffset()), maxBytes, callback);
+  }
+
+  public void findTrimmedTimestamp(long timestampMs, Consumer<ArchiveResult<Long>> callback) {
+    callSource(
+        callback,
+        reference -> source.findTimestamp(reference, getTrimmedRange(), timestampMs, callback));
+  }
+
+  public void findObjectStart(OffsetRange range, Consumer<ArchiveResult<Long>> callback) {
+    callSource(callback, reference -> source.findObjectStart(reference, range, callback));
+  }
+
+  public void listEpochs(OffsetRange range, Consumer<ArchiveResult<List<LogPosition>>> callback) {
+    callSource(callback, reference -> source.listEpochs(reference, range, callback));
+  }
+
+  /**
+   * Looks for the entry of a request that the replica's index knows as committed and removed. The
+   * result is {@code Found} or {@code Expired}, unless the store has failed or is late.
+   */
+  public void findExpiredRequest(
+      byte[] clientId, long requestId, Consumer<ArchiveResult<LookupResult>> callback) {
+    OffsetRange range = getTrimmedRange();
+    var expired = new ArchiveResult.Success<LookupResult>(new LookupResult.Expired());
+    if (range.countEntries() <= 0) {
+      callback.accept(expired);
+      return;
+    }
+    Consumer<ArchiveResult<LookupResult>> completion =
+        result ->
+            callback.accept(
+                result instanceof ArchiveResult.Failure<LookupResult> failure && failure.isCorrupt()
+                    ? expired
+                    : result);
+    Consumer<ArchiveResult<Long>> entryReader =
+        result -> {
+          if (result instanceof ArchiveResult.Success<Long>(Long offset) && offset >= 0) {
+            readBatches(
+                new OffsetRange(offset, offset + 1),
+                1,
+                batches ->
+                    completion.accept(
+                        batches.mapValue(found -> createResult(found.getFirst(), offset))));
+          } else {
+            completion.accept(result.mapValue(_ -> expired.value()));
+          }
+        };
+    callSource(
+        callback,
+        reference -> source.findRequest(reference, range, clientId, requestId, entryReader));
+  }
+
+  private LookupResult createResult(RecordBatch batch, long offset) {
+    return batch.isGap() || OffsetRanges.findRange(bounds.listAcceptedLosses(), offset) != null
+        ? new LookupResult.Expired()
+        : new LookupResult.Found(new StoredEntry(offset, batch, batch.findEntryIndex(offset)));
+  }
+
+  private OffsetRange getTrimmedRange() {
+    return new OffsetRange(bounds.getStartOffset(), log.getStartOffset());
+  }
+
+  private <T> void callSource(
+      Consumer<ArchiveResult<T>> callback, Consumer<ArchiveReference> call) {
+    TopicDescriptor topic = table.findTopicOfLog(log.getLogId());
+    ChainConfiguration chain = table.findChain(log.getLogId());
+    if (topic == null || chain == null || !topic.archive().isEnabled()) {
+      callback.accept(
+          new ArchiveResult.Failure<>("logId=%d has no archive".formatted(log.getLogId()), false));
+      return;
+    }
+    call.accept(
+        new ArchiveReference(
+            topic.archive().url(),
+            topic.name(),
+            topic.topicId(),
+            topic.logIds().indexOf(log.getLogId()),
+            chain.repairs().archiveHistoryId()));
+  }
+}

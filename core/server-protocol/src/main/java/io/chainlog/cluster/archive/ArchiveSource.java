@@ -1,0 +1,49 @@
+package io.chainlog.cluster.archive;
+
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.protocol.RecordBatch;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A node's access to archives. No method blocks. Each callback runs once on the core thread, within
+ * about 2 s and possibly inside the call. Work that is late continues, so a retry gets its result.
+ */
+public interface ArchiveSource {
+  /**
+   * Reads verified consecutive batches of {@code range}, at least the one with its first offset,
+   * until they total {@code maxBytes}. Lost offsets are a gap without a valid epoch.
+   */
+  void readBatches(
+      ArchiveReference log,
+      OffsetRange range,
+      int maxBytes,
+      Consumer<ArchiveResult<List<RecordBatch>>> callback);
+
+  /**
+   * Finds the first batch of {@code range} with {@code timestampMs} or a later time, or the gap
+   * just before it. Without one, the result is the end of {@code range}.
+   */
+  void findTimestamp(
+      ArchiveReference log,
+      OffsetRange range,
+      long timestampMs,
+      Consumer<ArchiveResult<Long>> callback);
+
+  /** Finds the offset of a request in {@code range}, or -1. It skips corrupt objects. */
+  void findRequest(
+      ArchiveReference log,
+      OffsetRange range,
+      byte[] clientId,
+      long requestId,
+      Consumer<ArchiveResult<Long>> callback);
+
+  /** Finds the first offset in {@code range} at which an object starts, or the end of the range. */
+  void findObjectStart(
+      ArchiveReference log, OffsetRange range, Consumer<ArchiveResult<Long>> callback);
+
+  /** Lists each epoch that has entries in {@code range}, with the first of those offsets. */
+  void listEpochs(
+      ArchiveReference log, OffsetRange range, Consumer<ArchiveResult<List<LogPosition>>> callback);
+}
