@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param acceptedLosses all offsets whose entries were given up. A replica can regain them from its
  *     own disk or from a returning holder, and must not serve them.
  * @param archiveHistoryId the last history that an archiver has verified, or 0
+ * @param archivePosition the marker to which the reference of a fenced epoch extends its log from
+ *     the archive
  */
 public record RepairOrders(
     @JsonProperty(defaultValue = "[]") List<DeletionOrder> deletions,
@@ -22,9 +24,10 @@ public record RepairOrders(
     @JsonProperty(defaultValue = "[]") List<CopyRestriction> copyRestrictions,
     @JsonProperty(defaultValue = "false") boolean outOfSpace,
     @JsonProperty(defaultValue = "[]") List<OffsetRange> acceptedLosses,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) long archiveHistoryId) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) long archiveHistoryId,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable LogPosition archivePosition) {
   public static final RepairOrders NONE =
-      new RepairOrders(List.of(), List.of(), List.of(), false, List.of(), 0);
+      new RepairOrders(List.of(), List.of(), List.of(), false, List.of(), 0, null);
 
   /** The node copies no entry below {@code fromOffset}. */
   public record CopyRestriction(String nodeId, long fromOffset) {}

@@ -3,7 +3,6 @@ package io.chainlog.archive.serve;
 import io.chainlog.archive.format.ArchiveObject;
 import io.chainlog.archive.format.EntryBlock;
 import io.chainlog.archive.format.LogLocation;
-import io.chainlog.archive.format.ObjectName;
 import io.chainlog.archive.read.ArchivedLog;
 import io.chainlog.archive.read.HistorySelector;
 import io.chainlog.archive.store.ArchiveIntegrityException;
@@ -122,11 +121,7 @@ public final class ArchiveReader implements ArchiveSource {
     offsetSearches.requestResult(
         createSearchTask(
             new Search("object", log, range, 0),
-            archive ->
-                archive.listNames(range.fromOffset(), range.toOffset()).stream()
-                    .map(ObjectName::firstOffset)
-                    .findFirst()
-                    .orElse(range.toOffset())),
+            archive -> IndexSearches.findObjectStart(archive, range)),
         callback);
   }
 

@@ -5,6 +5,7 @@ import io.chainlog.archive.format.EntryBlock;
 import io.chainlog.archive.format.ObjectFooter;
 import io.chainlog.archive.format.ObjectName;
 import io.chainlog.archive.read.ArchivedLog;
+import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.archive.ArchiveSource;
@@ -57,6 +58,23 @@ final class IndexSearches {
     return List.copyOf(epochsByOffset.headMap(range.toOffset()).values());
   }
 
+  /** See {@link ArchiveSource#findObjectStart}. */
+  static long findObjectStart(ArchivedLog log, OffsetRange range) {
+    return log.listNames(range.fromOffset(), range.toOffset()).stream()
+        .map(ObjectName::firstOffset)
+        .findFirst()
+        .orElse(range.toOffset());
+  }
+
+  /** Returns the end of an intact object, and the start of a damaged one. */
+  private static long findIntactEnd(ArchivedLog log, ObjectName name) {
+    try {
+      return ArchiveObject.openObject(log.getStore(), name).getEnd().offset();
+    } catch (ArchiveIntegrityException _) {
+      return name.firstOffset();
+    }
+  }
+
   /** Epochs never decrease, so no epoch begins between two entries of the same one. */
   private static void collectEpochs(
       ArchivedLog log,
@@ -67,18 +85,32 @@ final class IndexSearches {
     if (range.countEntries() <= 0 || previousEpoch == nextEpoch) {
       return;
     }
-    ObjectFooter footer = log.getObject(range.fromOffset() + range.countEntries() / 2).getFooter();
-    List<LogPosition> epochs = footer.epochs();
+    long offset = range.fromOffset() + range.countEntries() / 2;
+    List<LogPosition> epochs = List.of();
+    OffsetRange object;
+    try {
+      ObjectFooter footer = log.getObject(offset).getFooter();
+      epochs = footer.epochs();
+      object = new OffsetRange(footer.getFirstOffset(), footer.getEndOffset());
+    } catch (ArchiveIntegrityException _) {
+      // Its entries cannot be copied either, so their epochs do not matter.
+      ObjectName name = log.findName(offset);
+      long firstOffset = name == null ? range.fromOffset() : findIntactEnd(log, name);
+      object =
+          new OffsetRange(
+              Math.min(firstOffset, offset),
+              findObjectStart(log, new OffsetRange(offset + 1, range.toOffset())));
+    }
     epochs.forEach(start -> offsetsByEpoch.merge(start.epoch(), start.offset(), Math::min));
     collectEpochs(
         log,
-        new OffsetRange(range.fromOffset(), footer.getFirstOffset()),
+        new OffsetRange(range.fromOffset(), object.fromOffset()),
         previousEpoch,
         epochs.isEmpty() ? nextEpoch : epochs.getFirst().epoch(),
         offsetsByEpoch);
     collectEpochs(
         log,
-        new OffsetRange(footer.getEndOffset(), range.toOffset()),
+        new OffsetRange(object.toOffset(), range.toOffset()),
         epochs.isEmpty() ? previousEpoch : epochs.getLast().epoch(),
         nextEpoch,
         offsetsByEpoch);

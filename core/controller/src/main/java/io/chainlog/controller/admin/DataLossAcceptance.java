@@ -14,6 +14,7 @@ import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Placement;
 import io.chainlog.controller.planning.RecoveryPlanner;
 import io.chainlog.controller.planning.ReplicaView;
+import io.chainlog.controller.retention.ArchiveRules;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
@@ -38,9 +39,15 @@ final class DataLossAcceptance {
       }
     }
     var recovery = new RecoveryPlanner(view);
-    if (view.log().isFenced()
-        && view.log().referencePosition() == null
-        && !(recovery.evaluateAllReports() instanceof CoverageRule.Covered)) {
+    if (isExtending(view) && view.topic().archive().isEnabled()) {
+      throw AdminException.rejectState(
+          "log %s is recovering its end from the archive; see chainlog cluster status"
+              .formatted(view.log().formatName()));
+    }
+    if (isExtending(view)
+        || (view.log().isFenced()
+            && view.log().referencePosition() == null
+            && !(recovery.evaluateAllReports() instanceof CoverageRule.Covered))) {
       return resumeFromLongestReplica(request, view, recovery, placement);
     }
     LostRanges lost = LostRanges.findLostRanges(view);
@@ -80,6 +87,15 @@ final class DataLossAcceptance {
         request.preview(), List.of(new Change.PutLog(log, cause)), effects);
   }
 
+  /** Returns whether the reference has not yet extended its log to the end of the archive. */
+  static boolean isExtending(ChainView view) {
+    LogPosition target = view.getChain().repairs().archivePosition();
+    return target != null
+        && view.getReplica(view.log().getMemberIdentities().getFirst())
+            .getEndPosition()
+            .isBefore(target);
+  }
+
   private static LogEditor acceptRanges(
       LogEditor editor, ChainView view, ReplicaView reference, LostRanges lost) {
     boolean losesIds =
@@ -98,7 +114,13 @@ final class DataLossAcceptance {
       RecoveryPlanner recovery,
       Placement placement) {
     ReplicaView survivor = recovery.findLongestReplica();
-    LogPosition position = survivor == null ? LogPosition.ZERO : recovery.getPosition(survivor);
+    LogPosition ownEnd = survivor == null ? LogPosition.ZERO : survivor.getEndPosition();
+    long archivedOffset = ArchiveRules.findResumeOffset(view.topic(), view.log());
+    boolean usesArchive = archivedOffset > ownEnd.offset();
+    LogPosition position =
+        usesArchive
+            ? new LogPosition(ownEnd.epoch(), archivedOffset)
+            : survivor == null ? LogPosition.ZERO : recovery.getPosition(survivor);
     if (position.offset() < request.minResumeOffset()) {
       throw AdminException.rejectState(
           "log %s would now resume at offset %d, %s; repeat the preview"
@@ -151,10 +173,22 @@ final class DataLossAcceptance {
                 view.baseEpoch(),
                 new ChainMember(identity, ChainMember.State.SYNCING),
                 position,
-                survivor == null ? LogPosition.ZERO : survivor.getEndPosition(),
+                usesArchive ? position : ownEnd,
                 gapEndOffset);
+    if (usesArchive) {
+      editor.extendFromArchive(archivedOffset);
+      effects.add(
+          "Node %s first recovers offsets %d to %d from the archive at %s."
+              .formatted(
+                  identity.nodeId(),
+                  ownEnd.offset(),
+                  archivedOffset - 1,
+                  view.topic().archive().url()));
+    }
     if (survivor != null) {
-      effects.addAll(DataLossEffects.listSuffixEffects(view, survivor));
+      if (!usesArchive) {
+        effects.addAll(DataLossEffects.listSuffixEffects(view, survivor));
+      }
       effects.addAll(DataLossEffects.listRangeEffects(view, survivor, lost));
       acceptRanges(editor, view, survivor, lost);
     }
@@ -174,7 +208,10 @@ final class DataLossAcceptance {
           previewed.equals(view.log()) ? List.of() : List.of(new Change.PutLog(previewed, null)),
           new AdminResponse.Result(false, effects));
     }
-    long commitOffset = Math.min(position.offset(), view.recordedCommitOffset());
+    // If the reference restarts before it has reached the archive's end, no recovery resumes below
+    // it.
+    long commitOffset =
+        usesArchive ? archivedOffset : Math.min(position.offset(), view.recordedCommitOffset());
     return AdminOutcome.createResult(
         false,
         List.of(

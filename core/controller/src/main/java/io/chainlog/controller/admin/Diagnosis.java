@@ -247,6 +247,13 @@ record Diagnosis(State state, String reason, String resolution) {
             "fewer than %d members are ready".formatted(view.topic().minChainLength()),
             findRepairAdvice(view));
       }
+      if (DataLossAcceptance.isExtending(view)) {
+        return new Diagnosis(
+            State.WAITING,
+            referenceId + " is recovering the end of the log from the archive",
+            "if that fails, see the node's log; to give up the archive's entries, run: chainlog topic set-archive %s none; then run: %s"
+                .formatted(view.log().topic(), acceptLoss));
+      }
       LostRanges lost = LostRanges.findLostRanges(view);
       String reason = referenceId + " has the end of the log, and ";
       return lost.isEmpty()

@@ -32,6 +32,17 @@ public final class ArchiveRules {
         : progress.archivedOffset();
   }
 
+  /**
+   * Returns the end of the archived entries with which a log that has lost its end can continue.
+   */
+  public static long findResumeOffset(TopicDescriptor topic, LogRecord log) {
+    List<OffsetRange> ranges = listArchivedRanges(topic, log);
+    long offset = ranges.isEmpty() ? 0 : ranges.getFirst().toOffset();
+    // An earlier loss may have given up the last archived entries, and no history shows that yet.
+    OffsetRange lost = OffsetRanges.findRange(listRangesWithLostIds(log), offset - 1);
+    return lost == null || offset == lost.toOffset() ? offset : lost.fromOffset();
+  }
+
   /** Returns the offsets that an archiver has verified, in whichever history. */
   public static List<OffsetRange> listArchivedRanges(TopicDescriptor topic, LogRecord log) {
     return topic.archive().isEnabled()

@@ -43,6 +43,7 @@ public final class LogEditor {
   private @Nullable ReplicaMove move;
   private @Nullable ArchiveProgress archive;
   private long archiveHistoryId;
+  private @Nullable LogPosition archivePosition;
 
   LogEditor(LogRecord log) {
     var chain = log.chain();
@@ -66,6 +67,7 @@ public final class LogEditor {
     move = log.move();
     archive = log.archive();
     archiveHistoryId = chain.repairs().archiveHistoryId();
+    archivePosition = chain.repairs().archivePosition();
     lossPreviewEpoch = log.lossPreviewEpoch();
     lossPreviewPosition = log.lossPreviewPosition();
   }
@@ -135,6 +137,16 @@ public final class LogEditor {
     acceptedLosses = OffsetRanges.intersectRanges(acceptedLosses, retainedOffsets);
     trimOffset = Math.min(trimOffset, position.offset());
     return this;
+  }
+
+  /**
+   * Follows {@link #resetToReplica} with an offset that the reference must first reach from the
+   * archive. It ends there with a marker of the loss's epoch, so a further epoch is the fenced one.
+   */
+  public LogEditor extendFromArchive(long offset) {
+    ChainMember reference = members.getFirst();
+    archivePosition = new LogPosition(epoch, offset);
+    return fenceEpoch(0).setReference(reference, archivePosition);
   }
 
   /**
@@ -330,7 +342,10 @@ public final class LogEditor {
                 restrictions,
                 outOfSpace,
                 acceptedLosses,
-                archiveHistoryId));
+                archiveHistoryId,
+                referencePosition != null && referencePosition.equals(archivePosition)
+                    ? archivePosition
+                    : null));
     return new LogRecord(
         original.topic(),
         original.index(),

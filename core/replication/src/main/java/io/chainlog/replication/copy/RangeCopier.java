@@ -44,6 +44,7 @@ public final class RangeCopier {
   private final CopySources sources;
   private final ReadThroughLog readThroughLog;
   private final GapWriter gapWriter;
+  private final ArchiveExtender archiveExtender;
   private final ArchiveCopier archiveCopier;
   private final RateMeter copiedBytes;
   private final CopyLimiter limiter;
@@ -74,8 +75,13 @@ public final class RangeCopier {
     this.readThroughLog = new ReadThroughLog(services, sources);
     this.gapWriter = new GapWriter(log, services.clock(), services.requestIds());
     this.archiveCopier = new ArchiveCopier(services, this::recordCopy, this::computeLimitWaitNanos);
+    this.archiveExtender = new ArchiveExtender(services);
     this.copiedBytes = new RateMeter(services.scheduler().getMonotonicNanos());
     this.limiter = new CopyLimiter(services.scheduler().getMonotonicNanos());
+  }
+
+  public ArchiveExtender getArchiveExtender() {
+    return archiveExtender;
   }
 
   public ReadThroughLog getReadThroughLog() {
@@ -95,6 +101,7 @@ public final class RangeCopier {
 
   public void handleTick() {
     readThroughLog.expireReads();
+    archiveExtender.handleTick();
     if (!log.hasDeduplicationState()) {
       // A copied or recovered gap does not show whether it replaces entries.
       OffsetRanges.intersectRanges(services.bounds().listSkippedRanges(), log.getGapRanges())

@@ -88,6 +88,25 @@ public final class DataDestroyer {
     return Alignment.ALIGNED;
   }
 
+  /**
+   * Truncates the reference's uncommitted suffix after {@code common}, where the archive has the
+   * committed entries up to {@code target}. Returns false if that is no longer the current order.
+   */
+  public boolean truncateBeforeArchive(LogStore log, LogPosition common, LogPosition target) {
+    ChainConfiguration chain = configurations.apply(log.getLogId());
+    if (chain == null
+        || chain.findMemberIndex(identity) != 0
+        || !target.equals(chain.repairs().archivePosition())) {
+      return false;
+    }
+    if (common.isBefore(log.getEndPosition())) {
+      recordEntries(
+          DestructionReason.CONFLICTING_HISTORY, chain, common.offset(), log.getEndOffset());
+      log.truncateAfter(common);
+    }
+    return true;
+  }
+
   /** Trims to the current trim offset, once the log is known to have the current history. */
   public void trimLog(LogStore log) {
     ChainConfiguration chain = configurations.apply(log.getLogId());

@@ -486,7 +486,8 @@ final class Replica {
 
   private void handleHistoryQuery(NodeIdentity sender, PeerMessage.HistoryQuery query) {
     if (query.epoch() == getEpoch()
-        && (role instanceof ReferenceRole || log.getEndPosition().epoch() == getEpoch())) {
+        && ((role instanceof ReferenceRole && !copier.getArchiveExtender().isPending())
+            || log.getEndPosition().epoch() == getEpoch())) {
       HistoryImporter.answerQuery(log, query, reply -> node.sendMessage(sender, reply));
     }
   }
@@ -499,7 +500,9 @@ final class Replica {
         earlyMessages.remove();
       }
       earlyMessages.add(new EarlyMessage(sender, message));
-    } else if (message.epoch() == getEpoch() && role != null) {
+    } else if (message.epoch() == getEpoch()
+        && role != null
+        && !(role instanceof ReferenceRole && copier.getArchiveExtender().isPending())) {
       role.handleMessage(sender, message);
       if (role.getStatus() == ReplicaReport.Status.DIVERGED) {
         diverged = true;

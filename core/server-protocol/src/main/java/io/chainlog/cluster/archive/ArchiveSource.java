@@ -43,7 +43,10 @@ public interface ArchiveSource {
   void findObjectStart(
       ArchiveReference log, OffsetRange range, Consumer<ArchiveResult<Long>> callback);
 
-  /** Lists each epoch that has entries in {@code range}, with the first of those offsets. */
+  /**
+   * Lists each epoch that has entries in {@code range}, with the first of those offsets. It skips
+   * corrupt objects.
+   */
   void listEpochs(
       ArchiveReference log, OffsetRange range, Consumer<ArchiveResult<List<LogPosition>>> callback);
 }

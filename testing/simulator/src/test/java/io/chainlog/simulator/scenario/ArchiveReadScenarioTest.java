@@ -146,6 +146,7 @@ class ArchiveReadScenarioTest extends ArchivedScenario {
     byte[] bytes = store.deleteObject(key);
     bytes[20] ^= 1;
     store.createObject(key, List.of(bytes));
+    log.recordDestruction(List.of(lost));
 
     discardEverywhere(new OffsetRange(5, 30));
 

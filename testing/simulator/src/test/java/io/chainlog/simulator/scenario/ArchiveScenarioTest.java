@@ -27,13 +27,13 @@ class ArchiveScenarioTest extends ArchivedScenario {
     nodeA.rollBackDisk(oldDisk);
     nodeB.wipeDisk();
     nodeC.wipeDisk();
-    log.recordLostEnd(3);
+
     cluster.getNodes().forEach(SimulatedNode::startProcess);
     runFor(3_000);
     operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeB.getName(), false));
     operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeC.getName(), false));
     runFor(3_000);
-    operator.acceptLostEnd(0, 3, Long.MAX_VALUE);
+    operator.acceptLostEnd(0, 5, 0);
 
     assertThat(appendEntry(createRequestId())).isEqualTo(OffsetReservation.DEFAULT_STEP);
     assertCompleteArchive();
