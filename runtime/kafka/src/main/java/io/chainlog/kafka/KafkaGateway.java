@@ -53,7 +53,7 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
-/** A node's port for Kafka clients. It serves them through the native client. */
+/** A node's or gateway's port for Kafka clients. It serves them through the native client. */
 public final class KafkaGateway implements AutoCloseable {
   /**
    * Converted batches count twice, so this is what a head admits to one log. More would only queue
@@ -65,13 +65,16 @@ public final class KafkaGateway implements AutoCloseable {
   private final KafkaMetrics metrics = new KafkaMetrics();
   private final KafkaConfig config;
   private final ClusterAccess cluster;
+  private final TopicAdmin.CallerRelay adminRelay;
   private final MemoryGate produceMemory;
   private final MemoryGate fetchMemory;
 
   public KafkaGateway(
       KafkaConfig config,
       Supplier<ChainlogClient> clientSupplier,
+      TopicAdmin.CallerRelay adminRelay,
       Supplier<CompletableFuture<ClusterView>> viewSupplier) {
+    this.adminRelay = adminRelay;
     this.config = config;
     this.cluster = new ClusterAccess(group.next(), clientSupplier, viewSupplier);
     long heapBytes = MemoryBudget.getProcessBudget().getBytes(MemoryBudget.Part.KAFKA);
@@ -81,7 +84,7 @@ public final class KafkaGateway implements AutoCloseable {
 
   public void startListening(SecurityContext security, int maxConnectionCount) throws IOException {
     var apis = new ApiTable();
-    var topicAdmin = new TopicAdmin(cluster);
+    var topicAdmin = new TopicAdmin(cluster, adminRelay);
     addDataApis(apis);
     addTopicApis(apis, new TopicApis(topicAdmin));
     addGroupApis(apis, new GroupCoordinator(cluster, topicAdmin, metrics));

@@ -28,7 +28,9 @@ public final class KafkaService {
     SecurityContext security = port.sockets().getSecurity();
     var clients = resources.addResource(new ClientGateway(routes, security, port.clusterId()::get));
     var gateway =
-        resources.addResource(new KafkaGateway(config, clients::getClient, views::getView));
+        resources.addResource(
+            new KafkaGateway(
+                config, clients::getClient, clients::sendAdminRequest, views::getView));
     gateway.startListening(security, limits.kafkaLimit());
     return metrics -> {
       gateway.getMetrics().visitGauges(metrics::addGauge);

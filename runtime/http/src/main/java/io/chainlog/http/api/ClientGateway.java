@@ -7,6 +7,7 @@ import io.chainlog.cluster.memory.MemoryBudget;
 import io.chainlog.transport.security.SecurityContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -73,6 +74,17 @@ public final class ClientGateway implements AutoCloseable {
     ClientRuntime runtime = ClientRuntime.start(options, network);
     session = new Session(runtime, runtime.createClient("http-gateway"), token);
     return session.client();
+  }
+
+  /** Sends the request with the rights of {@code token}, or with the server's if that is empty. */
+  public synchronized CompletableFuture<String> sendAdminRequest(String token, String json) {
+    ChainlogClient sharedClient = getClient();
+    if (token.isEmpty()) {
+      return sharedClient.sendAdminRequest(json);
+    }
+    ChainlogClient client =
+        Objects.requireNonNull(session).runtime().createClient("admin-relay", token);
+    return client.sendAdminRequest(json).whenComplete((_, _) -> client.closeImmediately());
   }
 
   @Override

@@ -21,10 +21,21 @@ public final class TopicAdmin {
   private static final long VIEW_POLL_INTERVAL_MS = 20;
   private static final int MAX_VIEW_POLL_COUNT = 250;
 
+  private static final String OWN_RIGHTS = "";
+
   private final ClusterAccess cluster;
   private final SecureRandom random = new SecureRandom();
 
-  public TopicAdmin(ClusterAccess cluster) {
+  private final CallerRelay relay;
+
+  /** Sends an admin request with a caller's rights, which a gateway itself lacks. */
+  public interface CallerRelay {
+    /** An empty {@code token} selects the rights of this server. */
+    CompletableFuture<String> sendAdminRequest(String token, String json);
+  }
+
+  public TopicAdmin(ClusterAccess cluster, CallerRelay relay) {
+    this.relay = relay;
     this.cluster = cluster;
   }
 
@@ -37,6 +48,7 @@ public final class TopicAdmin {
         .thenCompose(
             chainLength ->
                 createTopic(
+                    OWN_RIGHTS,
                     new AdminRequest.CreateTopic(
                         TopicNames.CHECKPOINTS,
                         CHECKPOINT_LOG_COUNT,
@@ -92,25 +104,28 @@ public final class TopicAdmin {
 
   private CompletableFuture<Integer> countNodes() {
     return sendRequest(
+            OWN_RIGHTS,
             AdminJson.encodeJson(new AdminRequest.GetStatus(Long.MAX_VALUE)),
             AdminResponse.Status.class)
         .thenApply(answer -> answer.status().nodes().size());
   }
 
-  CompletableFuture<ClusterView> createTopic(AdminRequest.CreateTopic request) {
+  CompletableFuture<ClusterView> createTopic(String token, AdminRequest.CreateTopic request) {
     return applyChange(
-        request, view -> request.preview() || view.findTopic(request.topic()) != null);
+        token, request, view -> request.preview() || view.findTopic(request.topic()) != null);
   }
 
-  CompletableFuture<ClusterView> deleteTopic(String name) {
+  CompletableFuture<ClusterView> deleteTopic(String token, String name) {
     return applyChange(
-        new AdminRequest.DeleteTopic(name, false), view -> view.findTopic(name) == null);
+        token, new AdminRequest.DeleteTopic(name, false), view -> view.findTopic(name) == null);
   }
 
   private CompletableFuture<ClusterView> applyChange(
-      AdminRequest change, Predicate<ClusterView> isVisible) {
+      String token, AdminRequest change, Predicate<ClusterView> isVisible) {
     return sendRequest(
-            AdminJson.encodeJson(new AdminRequest.GetRevision()), AdminResponse.Revision.class)
+            token,
+            AdminJson.encodeJson(new AdminRequest.GetRevision()),
+            AdminResponse.Revision.class)
         .thenApply(
             base ->
                 new AdminCondition(
@@ -119,7 +134,8 @@ public final class TopicAdmin {
                     base.timeMs() + CHANGE_TIMEOUT_MS))
         .thenCompose(
             condition ->
-                sendRequest(AdminJson.encodeRequest(change, condition), AdminResponse.Result.class))
+                sendRequest(
+                    token, AdminJson.encodeRequest(change, condition), AdminResponse.Result.class))
         .thenCompose(_ -> waitForView(isVisible, MAX_VIEW_POLL_COUNT));
   }
 
@@ -137,10 +153,9 @@ public final class TopicAdmin {
   }
 
   private <T extends AdminResponse> CompletableFuture<T> sendRequest(
-      String json, Class<T> responseType) {
-    return cluster
-        .getClient()
-        .sendAdminRequest(json)
+      String token, String json, Class<T> responseType) {
+    return relay
+        .sendAdminRequest(token, json)
         .thenApply(AdminJson::decodeResponse)
         .thenApply(
             response -> {

@@ -68,7 +68,7 @@ public final class TopicApis {
       previous =
           previous
               .thenRun(() -> exchange.getPrincipal().checkAction(Permissions.Action.ADMIN, name))
-              .thenCompose(_ -> admin.deleteTopic(name))
+              .thenCompose(_ -> admin.deleteTopic(exchange.getPrincipal().token(), name))
               .handle(TopicApis::describeOutcome)
               .thenAccept(
                   outcome ->
@@ -118,7 +118,7 @@ public final class TopicApis {
         .findChainLength(topic.replicationFactor())
         .thenApply(
             length -> TopicConfigs.createRequest(exchange.getView(), topic, length, validatesOnly))
-        .thenCompose(admin::createTopic);
+        .thenCompose(request -> admin.createTopic(exchange.getPrincipal().token(), request));
   }
 
   private static Outcome describeOutcome(

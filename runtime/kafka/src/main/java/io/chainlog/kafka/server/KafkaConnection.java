@@ -67,6 +67,8 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   /** Whether a whole frame waits for earlier requests, for memory or for the cluster view. */
   private boolean hasWaitingFrame;
 
+  private boolean hasAwaitedVerdict;
+
   private boolean isResumeRegistered;
   private boolean wasLastRequestProduce;
 
@@ -221,7 +223,12 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
       return false;
     }
     var frame = new byte[frameBytes];
-    input.skipBytes(KafkaCodec.LENGTH_BYTES).readBytes(frame);
+    input.getBytes(input.readerIndex() + KafkaCodec.LENGTH_BYTES, frame);
+    if (awaitsVerdict(frame)) {
+      hasWaitingFrame = true;
+      return false;
+    }
+    input.skipBytes(KafkaCodec.LENGTH_BYTES + frameBytes);
     shared.metrics().receivedBytes.add(KafkaCodec.LENGTH_BYTES + frameBytes);
     wasLastRequestProduce = isProduce;
     if (authenticator.expectsRawToken()) {
@@ -231,6 +238,38 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
       startRequest(ByteBuffer.wrap(frame), view);
     }
     return true;
+  }
+
+  /** Returns whether a gateway must first hear from a node about the token in {@code frame}. */
+  private boolean awaitsVerdict(byte[] frame) {
+    byte[] message =
+        authenticator.expectsRawToken() ? frame : findSaslMessage(ByteBuffer.wrap(frame));
+    if (message == null || hasAwaitedVerdict) {
+      hasAwaitedVerdict = false;
+      return false;
+    }
+    CompletableFuture<Boolean> verdict = authenticator.prepareMessage(message);
+    if (verdict.isDone()) {
+      return false;
+    }
+    isResumeRegistered = true;
+    var _ =
+        verdict.thenRunAsync(
+            () -> {
+              hasAwaitedVerdict = true;
+              isResumeRegistered = false;
+              resumeReading();
+            },
+            channel.eventLoop());
+    return true;
+  }
+
+  private byte @Nullable [] findSaslMessage(ByteBuffer frame) {
+    return frame.getShort(0) == ApiKeys.SASL_AUTHENTICATE.id
+            && shared.apis().isSupported(frame.getShort(0), frame.getShort(2))
+            && KafkaCodec.decodeRequest(frame).body() instanceof SaslAuthenticateRequestData request
+        ? request.authBytes()
+        : null;
   }
 
   private void checkFrameBytes(int frameBytes, boolean isProduce) {

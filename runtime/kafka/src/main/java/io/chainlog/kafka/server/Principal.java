@@ -6,8 +6,14 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 
 /** The SASL user name and the credential of a connection. Checks throw {@link ApiException}. */
-public record Principal(String userName, Credential credential) {
-  static final Principal UNRESTRICTED = new Principal("kafka", Credential.UNRESTRICTED);
+public record Principal(String userName, Credential credential, String token) {
+  static final Principal UNRESTRICTED = new Principal("kafka", Credential.UNRESTRICTED, "");
+
+  /** Omits the secret token. */
+  @Override
+  public String toString() {
+    return "Principal[userName=" + userName + ", credentialId=" + credential.id() + "]";
+  }
 
   public Permissions getPermissions() {
     return credential.permissions();

@@ -6,6 +6,7 @@ import io.chainlog.transport.security.AuthenticationException;
 import io.chainlog.transport.security.Credential;
 import io.chainlog.transport.security.SecurityContext;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -48,6 +49,12 @@ final class SaslAuthenticator {
         .setMechanisms(List.of(MECHANISM));
   }
 
+  /** Must complete before the message is passed to another method. */
+  CompletableFuture<Boolean> prepareMessage(byte[] message) {
+    String text = new String(message, UTF_8);
+    return security.prepareAuthentication(text.substring(text.lastIndexOf('\0') + 1).strip());
+  }
+
   /** Throws if the failure is temporary, because clients retry only after a disconnection. */
   SaslAuthenticateResponseData handleToken(SaslAuthenticateRequestData request)
       throws AuthenticationException {
@@ -78,7 +85,7 @@ final class SaslAuthenticator {
               .formatted(MAX_USER_NAME_BYTES));
     }
     token = fields[2].strip();
-    principal = new Principal(fields[1], verifyToken());
+    principal = new Principal(fields[1], verifyToken(), token);
   }
 
   /** Throws if the credential has expired or was revoked since the authentication. */

@@ -138,13 +138,14 @@ public final class PeerAcceptor {
     if (clusterId != 0 && handshake.clusterId() != clusterId) {
       refuseConnection(
           channel, "clusterId=%d differs from %d".formatted(handshake.clusterId(), clusterId));
+    } else if (CertificateRole.getRemoteRole(channel) == CertificateRole.GATEWAY
+        && handshake.purpose() != Purpose.CREDENTIALS) {
+      refuseConnection(
+          channel, "a gateway's certificate does not allow purpose=" + handshake.purpose());
     } else if (!handshake.receiver().equals(runtime.identity())) {
       refuseConnection(channel, "the process at this address is not " + handshake.receiver());
     } else if (handshake.purpose() == Purpose.CREDENTIALS) {
       answerCredentialQuestions(channel);
-    } else if (CertificateRole.getRemoteRole(channel) == CertificateRole.GATEWAY) {
-      refuseConnection(
-          channel, "a gateway's certificate does not allow purpose=" + handshake.purpose());
     } else if (LivenessLink.PURPOSES.contains(handshake.purpose())) {
       holdConnection(channel, LivenessLink.PURPOSES.indexOf(handshake.purpose()));
     } else if (handshake.purpose() == Purpose.COPY) {

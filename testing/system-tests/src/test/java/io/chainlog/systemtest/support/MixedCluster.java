@@ -8,22 +8,16 @@ import io.chainlog.launcher.LocalProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /**
  * A secured cluster in three racks, each of whose servers runs this release or the previous one.
@@ -72,7 +66,7 @@ public final class MixedCluster implements AutoCloseable {
             .assertSuccess()
             .output()
             .strip();
-    httpClient = createHttpClient(getAuthorityFile());
+    httpClient = SecuredClients.createHttpClient(getAuthorityFile());
     Map<String, String> environment =
         Map.of(
             "CHAINLOG_JAVA_OPTS", JAVA_OPTIONS,
@@ -99,14 +93,7 @@ public final class MixedCluster implements AutoCloseable {
   }
 
   public Map<String, String> createKafkaSecuritySettings() {
-    return Map.of(
-        "security.protocol", "SASL_SSL",
-        "ssl.truststore.type", "PEM",
-        "ssl.truststore.location", getAuthorityFile().toString(),
-        "sasl.mechanism", "PLAIN",
-        "sasl.jaas.config",
-            "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"kafka\" password=\"%s\";"
-                .formatted(credential));
+    return SecuredClients.createKafkaSettings(getAuthorityFile(), credential);
   }
 
   /** Starts stopped servers, and waits until each is ready. */
@@ -170,14 +157,9 @@ public final class MixedCluster implements AutoCloseable {
   /** Sends a POST with {@code body}, or a GET if that is null. */
   public HttpResponse<String> sendHttpRequest(LocalProcess member, String path, String body)
       throws IOException, InterruptedException {
-    var request =
-        HttpRequest.newBuilder(URI.create("https://" + member.getHttpAddress() + path))
-            .header("Authorization", "Bearer " + credential)
-            .timeout(Clusters.TIMEOUT);
-    if (body != null) {
-      request.POST(HttpRequest.BodyPublishers.ofString(body));
-    }
-    return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    return httpClient.send(
+        SecuredClients.createRequest(member, credential, path, body),
+        HttpResponse.BodyHandlers.ofString());
   }
 
   @Override
@@ -215,20 +197,5 @@ public final class MixedCluster implements AutoCloseable {
     String output = new String(build.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(Cli.waitForExit(build)).as("the build of the previous release: %s", output).isZero();
     return Path.of(output.lines().toList().getLast());
-  }
-
-  private static HttpClient createHttpClient(Path authorityFile)
-      throws IOException, GeneralSecurityException {
-    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
-    authorities.load(null, null);
-    try (var input = Files.newInputStream(authorityFile)) {
-      authorities.setCertificateEntry(
-          "authority", CertificateFactory.getInstance("X.509").generateCertificate(input));
-    }
-    var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    trust.init(authorities);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, trust.getTrustManagers(), null);
-    return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(context).build();
   }
 }

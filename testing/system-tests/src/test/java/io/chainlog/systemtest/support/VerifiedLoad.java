@@ -57,13 +57,15 @@ public final class VerifiedLoad implements AutoCloseable {
     this(cluster, ROUND_INTERVAL_MS);
   }
 
+  /** Uses the gateways if the cluster has any. */
   @SuppressWarnings("FutureReturnValueIgnored") // A round that throws fails every later wait.
   public VerifiedLoad(LocalCluster cluster, int roundIntervalMs) {
     this.cluster = cluster;
     runtime =
         ClientRuntime.start(
-            cluster
-                .createClientOptions()
+            (cluster.getGateways().isEmpty()
+                    ? cluster.createClientOptions()
+                    : cluster.createGatewayClientOptions())
                 .setThreadCount(1)
                 .setAppendTimeout(Clusters.TIMEOUT)
                 .build());
