@@ -204,8 +204,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The archive of {{ $labels.topic }} is behind or fails, and retention waits for it; see `chainlog archive status`."
+      - alert: ChainlogGatewayWithoutSpare
+        expr: max by (job) (chainlog_gateway_registered_gateways) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only one gateway is registered, so its failure stops all of its clients; start another."
+      - alert: ChainlogGatewayLacksNodes
+        expr: chainlog_gateway_unreachable_nodes > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} gets no answer from {{ $value }} nodes; check its route to their peer ports."
       - alert: ChainlogProcessNotReady
-        expr: up{job="chainlog"} == 0 or chainlog_node_ready == 0 or chainlog_controller_ready == 0
+        expr: up{job="chainlog"} == 0 or chainlog_node_ready == 0 or chainlog_controller_ready == 0 or chainlog_gateway_ready == 0
         for: 2m
         labels: {severity: warning}
         annotations:

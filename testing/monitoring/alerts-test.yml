@@ -198,3 +198,20 @@ tests:
         eval_time: 14m
         exp_samples:
           - {labels: '{alertname="ChainlogArchiveBehind"}', value: 2}
+  - name: a gateway loses its peer, its nodes and the controllers at 5 min
+    interval: 1m
+    input_series:
+      - {series: 'chainlog_controller_leader{job="chainlog"}', values: 1+0x20}
+      - {series: 'chainlog_gateway_registered_gateways{job="chainlog"}', values: 2+0x4 1+0x15}
+      - {series: 'chainlog_gateway_unreachable_nodes{job="chainlog"}', values: 0+0x4 3+0x15}
+      - {series: 'chainlog_gateway_ready{job="chainlog"}', values: 1+0x4 0+0x15}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="ChainlogGatewayWithoutSpare"}', value: 1}
+          - {labels: '{alertname="ChainlogGatewayLacksNodes"}', value: 1}
+          - {labels: '{alertname="ChainlogProcessNotReady"}', value: 1}

@@ -55,6 +55,18 @@ public final class BenchCommand implements CommandPlugin {
   private List<String> nodeJvmOptions = new ArrayList<>();
 
   @Option(
+      names = "--gateway-setting",
+      paramLabel = "KEY=VALUE",
+      description = "A setting of the local gateways. Repeatable.")
+  private Map<String, String> gatewaySettings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--gateway-jvm-option",
+      paramLabel = "OPTION",
+      description = "Passed to the local gateways. Repeatable.")
+  private List<String> gatewayJvmOptions = new ArrayList<>();
+
+  @Option(
       names = "--bootstrap",
       paramLabel = "HOST:PORT[,...]",
       description = "Drives a new topic of this running cluster. Default: starts a local cluster.")
@@ -166,6 +178,10 @@ public final class BenchCommand implements CommandPlugin {
       throw new IllegalArgumentException(
           "--node-setting and --node-jvm-option conflict with --bootstrap");
     }
+    if (bootstrap != null && !(gatewaySettings.isEmpty() && gatewayJvmOptions.isEmpty())) {
+      throw new IllegalArgumentException(
+          "--gateway-setting and --gateway-jvm-option conflict with --bootstrap");
+    }
     reportFlags.checkWritable();
     if (resultFile != null) {
       ReportFiles.checkWritable(resultFile);
@@ -184,6 +200,8 @@ public final class BenchCommand implements CommandPlugin {
           options.setBasePort(runFlags.getBasePort());
           nodeSettings.forEach(options::putNodeSetting);
           nodeJvmOptions.forEach(options::addNodeJvmOption);
+          gatewaySettings.forEach(options::putGatewaySetting);
+          gatewayJvmOptions.forEach(options::addGatewayJvmOption);
         });
   }
 }
