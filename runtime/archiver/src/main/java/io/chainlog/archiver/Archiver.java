@@ -2,6 +2,7 @@ package io.chainlog.archiver;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.github.luben.zstd.util.Native;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.upload.ClusterConnection;
@@ -67,11 +68,11 @@ public final class Archiver {
   }
 
   /**
-   * Runs until the process ends.
+   * Runs until the process ends. {@code startListener} runs once the start can no longer fail.
    *
    * @throws ChainlogException if the cluster refuses the credential
    */
-  public void runArchiver() throws InterruptedException {
+  public void runArchiver(Runnable startListener) throws InterruptedException {
     ClientRuntime runtime = ClientRuntime.start(options);
     var cluster = new ClientClusterConnection(runtime.createClient("archiver"));
     int workerCount =
@@ -80,10 +81,23 @@ public final class Archiver {
       var connection = new ClientClusterConnection(runtime.createClient("archiver"));
       Thread.ofPlatform().name("upload-" + index).daemon().start(() -> runWorker(connection));
     }
+    loadCompression();
+    pollStatus(cluster);
     LOGGER.info("Archiving with workerCount={}", workerCount);
+    startListener.run();
     while (true) {
-      pollStatus(cluster);
       Thread.sleep(pollIntervalMs);
+      pollStatus(cluster);
+    }
+  }
+
+  /** Otherwise only the first upload would show the failure. */
+  private static void loadCompression() {
+    try {
+      Native.load();
+    } catch (LinkageError e) {
+      throw new ChainlogException(
+          ErrorCode.UNAVAILABLE, "cannot load the native library of zstd: " + e.getMessage());
     }
   }
 

@@ -7,6 +7,7 @@ import io.chainlog.kafka.admin.TopicAdmin;
 import io.chainlog.kafka.admin.TopicApis;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
+import io.chainlog.kafka.data.ArchiveFetches;
 import io.chainlog.kafka.data.Fetch;
 import io.chainlog.kafka.data.LeaderEpochApi;
 import io.chainlog.kafka.data.ListOffsetsApi;
@@ -68,6 +69,7 @@ public final class KafkaGateway implements AutoCloseable {
   private final TopicAdmin.CallerRelay adminRelay;
   private final MemoryGate produceMemory;
   private final MemoryGate fetchMemory;
+  private final ArchiveFetches archiveFetches;
 
   public KafkaGateway(
       KafkaConfig config,
@@ -80,6 +82,7 @@ public final class KafkaGateway implements AutoCloseable {
     long heapBytes = MemoryBudget.getProcessBudget().getBytes(MemoryBudget.Part.KAFKA);
     produceMemory = new MemoryGate(Math.min(heapBytes / 2, MAX_PRODUCE_MEMORY_BYTES));
     fetchMemory = new MemoryGate(heapBytes / 2);
+    archiveFetches = new ArchiveFetches(cluster, heapBytes / 2);
   }
 
   public void startListening(SecurityContext security, int maxConnectionCount) throws IOException {
@@ -122,7 +125,8 @@ public final class KafkaGateway implements AutoCloseable {
         4,
         11,
         FetchRequestData.class,
-        (exchange, request) -> new Fetch(cluster, fetchMemory, exchange, request).runFetch());
+        (exchange, request) ->
+            new Fetch(cluster, fetchMemory, archiveFetches, exchange, request).runFetch());
     apis.addApi(
         ApiKeys.LIST_OFFSETS,
         1,

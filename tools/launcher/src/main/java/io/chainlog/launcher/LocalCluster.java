@@ -174,7 +174,7 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new LauncherException("cannot create directory " + archiver.getDirectory(), e);
     }
-    archiver.startProcess();
+    ArchiverStarter.startArchiver(archiver, START_TIMEOUT);
     return url;
   }
 
@@ -314,7 +314,7 @@ public final class LocalCluster implements AutoCloseable {
       waiter.waitUntilListening(nodes.stream().filter(stopped::contains).toList());
       waiter.waitUntilRegistered(gateways.stream().filter(stopped::contains).toList());
       if (Files.isDirectory(archiver.getDirectory())) {
-        archiver.startProcess();
+        ArchiverStarter.startArchiver(archiver, START_TIMEOUT);
       }
     } catch (RuntimeException e) {
       closeClient();

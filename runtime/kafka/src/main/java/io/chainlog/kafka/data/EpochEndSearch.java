@@ -16,10 +16,21 @@ import java.util.concurrent.CompletableFuture;
  */
 record EpochEndSearch(ChainlogClient client, String address, LogName log, long chainEpoch) {
   /**
-   * Returns the offset of the first readable entry of a later epoch, or else the end of the log.
+   * Returns the offset of the first readable entry of a later epoch, or else the end of the log. It
+   * reads the archive, below {@code trimOffset}, only if no later entry has that epoch or an
+   * earlier one.
    */
-  CompletableFuture<Long> findEndOffset(LogRange range) {
-    return searchRange(range.startOffset(), range.latestOffset(), range.latestOffset());
+  CompletableFuture<Long> findEndOffset(LogRange range, long trimOffset) {
+    long storedOffset = Math.clamp(trimOffset, range.startOffset(), range.latestOffset());
+    return readFirstEntry(storedOffset, range.latestOffset())
+        .thenCompose(
+            entry ->
+                searchRange(
+                    entry.isPresent() && entry.get().getEpoch() <= chainEpoch
+                        ? storedOffset
+                        : range.startOffset(),
+                    range.latestOffset(),
+                    range.latestOffset()));
   }
 
   /** Returns {@code defaultOffset} if {@code [fromOffset, toOffset)} has no such entry. */

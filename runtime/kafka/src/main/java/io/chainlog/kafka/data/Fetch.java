@@ -30,7 +30,7 @@ public final class Fetch {
   private static final int MAX_CONCURRENT_READ_COUNT = 8;
 
   /** The size at which a node ends a read. */
-  private static final int READ_BYTES = 1 << 20;
+  static final int READ_BYTES = 1 << 20;
 
   /** A request with a large minimum size reads its entries again at most this often. */
   private static final int REREAD_INTERVAL_MS = 50;
@@ -45,7 +45,11 @@ public final class Fetch {
   private final List<PartitionFetch> partitions = new ArrayList<>();
 
   public Fetch(
-      ClusterAccess cluster, MemoryGate memory, KafkaExchange exchange, FetchRequestData request) {
+      ClusterAccess cluster,
+      MemoryGate memory,
+      ArchiveFetches archiveFetches,
+      KafkaExchange exchange,
+      FetchRequestData request) {
     this.cluster = cluster;
     this.memory = memory;
     this.exchange = exchange;
@@ -58,7 +62,7 @@ public final class Fetch {
     for (FetchRequestData.FetchTopic topic : request.topics()) {
       for (FetchRequestData.FetchPartition partition : topic.partitions()) {
         exchange.checkFirstMention(new LogName(topic.topic(), partition.partition()));
-        partitions.add(new PartitionFetch(client, topic.topic(), partition));
+        partitions.add(new PartitionFetch(client, archiveFetches, topic.topic(), partition));
       }
     }
   }
@@ -71,6 +75,7 @@ public final class Fetch {
   }
 
   private CompletableFuture<FetchResponseData> readAndRespond() {
+    partitions.forEach(PartitionFetch::startArchiveRead);
     return readPartitions(partitions.stream().filter(PartitionFetch::hasUnreadEntries).toList(), 0)
         .thenCompose(this::respondOrWait);
   }
@@ -143,7 +148,7 @@ public final class Fetch {
     }
     CompletableFuture<Boolean> timeout = cluster.startTimer(remainingMs);
     List<Subscription> subscriptions =
-        partitions.stream().map(partition -> partition.watchLog(timeout)).toList();
+        partitions.stream().flatMap(partition -> partition.watchLog(timeout).stream()).toList();
     return timeout
         // This runs once the client has delivered the rest of the first entry's batch.
         .whenCompleteAsync(

@@ -118,7 +118,9 @@ public final class LeaderEpochApi {
     return cluster
         .applyRangeTimeout(cluster.getClient().getOffsetRangeFromMember(address, log))
         .thenCompose(
-            new EpochEndSearch(cluster.getClient(), address, log, chainEpoch)::findEndOffset);
+            range ->
+                new EpochEndSearch(cluster.getClient(), address, log, chainEpoch)
+                    .findEndOffset(range, chain.trimOffset()));
   }
 
   /** A head only appends, so a position is valid up to the end of the term of its epoch. */

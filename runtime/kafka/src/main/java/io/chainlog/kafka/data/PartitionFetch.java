@@ -9,7 +9,9 @@ import io.chainlog.client.ReadResult;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
+import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.kafka.server.KafkaExchange;
@@ -18,6 +20,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LostEndMessage;
 import io.chainlog.transport.security.Permissions;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -33,6 +36,7 @@ final class PartitionFetch {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionFetch.class);
 
   private final ChainlogClient client;
+  private final ArchiveFetches archiveFetches;
   private final LogName log;
   private final FetchPartition request;
   private PartitionData response = new PartitionData();
@@ -40,13 +44,21 @@ final class PartitionFetch {
   private int logId;
   private long firstOffset;
 
+  /** The nodes may have trimmed the offsets below this, and then serve them from the archive. */
+  private long trimOffset;
+
+  /** The read at an offset below {@code trimOffset}. */
+  private @Nullable CompletableFuture<ReadResult> archiveRead;
+
   /** The end of the entries that {@link #watchLog} has seen. */
   private volatile long deliveredEndOffset;
 
   /** The native client prefers followers, whose entries would cross the network twice. */
   private @Nullable String localAddress;
 
-  PartitionFetch(ChainlogClient client, String topic, FetchPartition request) {
+  PartitionFetch(
+      ChainlogClient client, ArchiveFetches archiveFetches, String topic, FetchPartition request) {
+    this.archiveFetches = archiveFetches;
     this.client = client;
     this.log = new LogName(topic, request.partition());
     this.request = request;
@@ -78,8 +90,19 @@ final class PartitionFetch {
     return response.errorCode() != Errors.NONE.code();
   }
 
+  /** An archived entry counts only once it has arrived. */
   boolean hasUnreadEntries() {
-    return !hasFailed() && nextOffset < response.highWatermark();
+    return !hasFailed()
+        && nextOffset < response.highWatermark()
+        && (nextOffset >= trimOffset || (archiveRead != null && archiveRead.isDone()));
+  }
+
+  /** Runs on the gateway's loop. */
+  void startArchiveRead() {
+    archiveRead =
+        hasFailed() || nextOffset >= trimOffset
+            ? null
+            : archiveFetches.startRead(logId, nextOffset, this::sendRead);
   }
 
   int getRecordBytes() {
@@ -100,6 +123,9 @@ final class PartitionFetch {
               TopicDescriptor topic = exchange.checkLeadership(log);
               logId = topic.logIds().get(log.index());
               firstOffset = topic.getFirstOffset();
+              ChainConfiguration chain = exchange.getView().findChain(log);
+              trimOffset =
+                  chain != null && ArchiveReference.isServed(topic) ? chain.trimOffset() : 0;
               localAddress = exchange.getView().findLocalSource(topic, log.index());
               exchange.getView().checkLeaderEpoch(log, request.currentLeaderEpoch());
               CompletableFuture<LogRange> range =
@@ -131,15 +157,23 @@ final class PartitionFetch {
 
   /** Returns the entries that {@link #addEntries} takes, or none after a failure. */
   CompletableFuture<List<LogEntry>> readEntries() {
-    int entryCount = (int) Math.min(Integer.MAX_VALUE, response.highWatermark() - nextOffset);
-    return (localAddress == null
-            ? client.read(log, nextOffset, entryCount)
-            : client.readFromMember(localAddress, log, nextOffset, entryCount))
+    return (archiveRead != null ? archiveRead : sendRead())
         .thenApply(ReadResult::entries)
         .exceptionallyCompose(failure -> recordFailure(failure).thenApply(_ -> List.of()));
   }
 
+  private CompletableFuture<ReadResult> sendRead() {
+    int entryCount = (int) Math.min(Integer.MAX_VALUE, response.highWatermark() - nextOffset);
+    return localAddress == null
+        ? client.read(log, nextOffset, entryCount)
+        : client.readFromMember(localAddress, log, nextOffset, entryCount);
+  }
+
   void addEntries(List<LogEntry> entries, int maxBytes) {
+    if (archiveRead != null) {
+      archiveFetches.removeRead(logId, nextOffset);
+      archiveRead = null;
+    }
     int leaderEpoch = LeaderEpochs.normalizeEpoch(request.currentLeaderEpoch());
     if (leaderEpoch != LeaderEpochs.NO_EPOCH
         && !entries.isEmpty()
@@ -165,8 +199,21 @@ final class PartitionFetch {
     response.setHighWatermark(endOffset).setLastStableOffset(endOffset);
   }
 
-  /** Completes {@code change} when the log has a further entry, or the subscription fails. */
-  Subscription watchLog(CompletableFuture<Boolean> change) {
+  /**
+   * Completes {@code change} when the log has a further entry, or the subscription or the read of
+   * the archive ends.
+   */
+  Optional<Subscription> watchLog(CompletableFuture<Boolean> change) {
+    if (nextOffset >= trimOffset) {
+      return Optional.of(subscribeToLog(change));
+    }
+    if (archiveRead != null) {
+      var _ = archiveRead.whenComplete((_, _) -> change.complete(false));
+    }
+    return Optional.empty();
+  }
+
+  private Subscription subscribeToLog(CompletableFuture<Boolean> change) {
     return client.subscribe(
         log,
         StartPosition.atOffset(nextOffset),
@@ -194,6 +241,9 @@ final class PartitionFetch {
       LOGGER.warn(
           "A Kafka consumer of log {} must seek past lost offsets: {}", log, failure.getMessage());
     }
+    if (ChainlogException.findErrorCode(failure) == ErrorCode.ARCHIVE_CORRUPT) {
+      LOGGER.warn("A Kafka consumer of log {} cannot continue: {}", log, failure.getMessage());
+    }
     response.setErrorCode(Results.convertFailure(failure, PartitionFetch::convertCode).code());
     return CompletableFuture.allOf();
   }
@@ -205,7 +255,7 @@ final class PartitionFetch {
   private static Errors convertCode(ErrorCode code) {
     return switch (code) {
       case OFFSET_TRIMMED, OFFSET_OUT_OF_RANGE -> Errors.OFFSET_OUT_OF_RANGE;
-      case OFFSET_LOST -> Errors.CORRUPT_MESSAGE;
+      case OFFSET_LOST, ARCHIVE_CORRUPT -> Errors.CORRUPT_MESSAGE;
       default -> Errors.NOT_LEADER_OR_FOLLOWER;
     };
   }

@@ -47,20 +47,24 @@ public final class CheckpointCompactor implements AutoCloseable {
   /** Bounds the memory, whatever the number of checkpoints. */
   private static final int ENTRIES_PER_STEP = 1000;
 
+  /**
+   * The {@code copiedCount} current values below {@code endOffset} have copies before {@code
+   * copiedEnd}.
+   */
+  private record Compaction(
+      long endOffset, long copiedCount, ReadPosition copiedEnd, long baseRevision) {}
+
   private final Supplier<ChainlogClient> clientSupplier;
   private final Supplier<CompletableFuture<List<Integer>>> headedLogFinder;
 
   private final Thread thread =
       Thread.ofPlatform().name("checkpoint-compactor").daemon().unstarted(this::compactUntilClosed);
 
-  /** By log index, the number of values that the last compaction copied. */
-  private final Map<Integer, Long> copiedCounts = new HashMap<>();
-
   /**
-   * By log index, where the last compaction ended. An archive can delay its trim, and the untrimmed
-   * entries must not cause a compaction at every interval.
+   * By log index, the last compaction. An archive can delay its trim, which is then repeated. The
+   * untrimmed entries must not cause a compaction at every interval.
    */
-  private final Map<Integer, Long> compactedOffsets = new HashMap<>();
+  private final Map<Integer, Compaction> compactions = new HashMap<>();
 
   /** The indexes of the headed logs whose last compaction failed. */
   private final Set<Integer> failedLogIndexes = ConcurrentHashMap.newKeySet();
@@ -130,8 +134,13 @@ public final class CheckpointCompactor implements AutoCloseable {
           ErrorCode.OFFSET_LOST, CheckpointTopic.formatGapAdvice(log, range.findEndOfLostIds()));
     }
     long endOffset = range.latestOffset();
-    if (endOffset - Math.max(range.startOffset(), compactedOffsets.getOrDefault(log.index(), 0L))
-        < 2 * copiedCounts.getOrDefault(log.index(), 0L) + MIN_OBSOLETE_COUNT) {
+    Compaction last =
+        compactions.getOrDefault(log.index(), new Compaction(0, 0, ReadPosition.ofOffset(0), 0));
+    if (endOffset - Math.max(range.startOffset(), last.endOffset())
+        < 2 * last.copiedCount() + MIN_OBSOLETE_COUNT) {
+      if (range.startOffset() < last.endOffset()) {
+        trimLog(client, log, last);
+      }
       return;
     }
     var copier = new CheckpointCopier(client, log);
@@ -139,6 +148,7 @@ public final class CheckpointCompactor implements AutoCloseable {
     var base =
         (AdminResponse.Revision)
             sendAdminRequest(client, new AdminRequest.GetRevision(), AdminCondition.NONE);
+
     ReadPosition copiedEnd = awaitResult(client.findPosition(log, endOffset));
     long copiedCount = 0;
     for (long offset = range.startOffset(); offset < endOffset; offset += ENTRIES_PER_STEP) {
@@ -147,14 +157,20 @@ public final class CheckpointCompactor implements AutoCloseable {
               copier.copyCurrentValues(offset, Math.min(endOffset, offset + ENTRIES_PER_STEP)));
       copiedEnd = extendPosition(client, log, copiedEnd);
     }
-    awaitResult(client.checkPosition(log, copiedEnd));
+    trimLog(client, log, new Compaction(endOffset, copiedCount, copiedEnd, base.revision()));
+    LOGGER.info("Compacted log {} below offset={}, copiedCount={}", log, endOffset, copiedCount);
+  }
+
+  /** After a failure, the next interval compacts the log again. */
+  private void trimLog(ChainlogClient client, LogName log, Compaction compaction)
+      throws InterruptedException {
+    compactions.remove(log.index());
+    awaitResult(client.checkPosition(log, compaction.copiedEnd()));
     sendAdminRequest(
         client,
-        new AdminRequest.TrimCheckpoints(log.index(), endOffset),
-        new AdminCondition(0, base.revision(), 0));
-    copiedCounts.put(log.index(), copiedCount);
-    compactedOffsets.put(log.index(), endOffset);
-    LOGGER.info("Compacted log {} below offset={}, copiedCount={}", log, endOffset, copiedCount);
+        new AdminRequest.TrimCheckpoints(log.index(), compaction.endOffset()),
+        new AdminCondition(0, compaction.baseRevision(), 0));
+    compactions.put(log.index(), compaction);
   }
 
   private static AdminResponse sendAdminRequest(

@@ -51,7 +51,8 @@ public final class ArchiveCommand {
     }
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     new Archiver(connection.createClientOptions().setThreadCount(threadCount).build(), interval)
-        .runArchiver();
+        // The launcher waits for this line, which no log level hides.
+        .runArchiver(() -> System.err.println("The archiver has started."));
   }
 
   @Command(

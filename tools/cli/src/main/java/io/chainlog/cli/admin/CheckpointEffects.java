@@ -8,6 +8,7 @@ import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointStore;
+import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.protocol.ErrorCode;
 import java.util.ArrayList;
@@ -22,8 +23,19 @@ final class CheckpointEffects {
 
   private CheckpointEffects() {}
 
-  static List<String> describeTrim(ChainlogClient client, LogName log, long offset) {
-    return describeDeletion(client, log::equals, _ -> offset, "up to");
+  static List<String> describeTrim(ConnectionOptions connection, LogName log, long offset) {
+    try {
+      if (isArchived(connection.fetchStatus(), log.topic())) {
+        return List.of();
+      }
+    } catch (ChainlogException _) {
+      // A credential for one topic cannot read the status.
+    }
+    return describeDeletion(connection.connectClient(), log::equals, _ -> offset, "up to");
+  }
+
+  private static boolean isArchived(ClusterStatus status, String topic) {
+    return status.archives().stream().anyMatch(archive -> archive.topic().name().equals(topic));
   }
 
   /** A limit of 0 is no limit. The deleted bytes are estimated from the log's mean entry size. */
@@ -46,12 +58,16 @@ final class CheckpointEffects {
 
   private static List<String> estimateRetention(
       ConnectionOptions connection, String topic, long retentionBytes, long retentionMs) {
+    ClusterStatus status = connection.fetchStatus();
+    if (isArchived(status, topic)) {
+      return List.of("The topic has an archive, so its readers lose nothing.");
+    }
     ChainlogClient client = connection.connectClient();
     var trimOffsets = new HashMap<LogName, Long>();
     long entryCount = 0;
     long deletedCount = 0;
     long deletedBytes = 0;
-    for (LogStatus log : connection.fetchStatus().logs()) {
+    for (LogStatus log : status.logs()) {
       // Without such a member, the status may have the size of a partial replica, or 0.
       if (log.topic().equals(topic)
           && retentionBytes > 0

@@ -142,7 +142,7 @@ public final class LogCommand {
     connection.recordBaseRevision();
     connection.sendChange(
         new AdminRequest.TrimLog(log.topic(), log.index(), offset, change.isPreview()),
-        CheckpointEffects.describeTrim(connection.connectClient(), log, offset),
+        CheckpointEffects.describeTrim(connection, log, offset),
         output);
   }
 

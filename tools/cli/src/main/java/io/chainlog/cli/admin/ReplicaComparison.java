@@ -25,7 +25,14 @@ record ReplicaComparison(
   private static final long PROGRESS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
   static ReplicaComparison compareReplicas(ChainlogClient client, LogName log) {
-    return compareRange(client, log, awaitResult(client.getOffsetRange(log)));
+    // The members have no copies of their own of the offsets that they serve from an archive.
+    long storedOffset = awaitResult(client.findOffsetBySize(log, Long.MAX_VALUE));
+    LogRange range = awaitResult(client.getOffsetRange(log));
+    return compareRange(
+        client,
+        log,
+        new LogRange(
+            Math.max(storedOffset, range.startOffset()), range.latestOffset(), range.gaps()));
   }
 
   /** If a trim overtakes the comparison, the result starts after the trimmed entries. */
