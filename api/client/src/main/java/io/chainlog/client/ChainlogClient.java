@@ -36,7 +36,18 @@ public final class ChainlogClient implements AutoCloseable {
   /** Null in a view. */
   private final @Nullable Runnable closeAction;
 
+  private final @Nullable RelayedSender sender;
+
   ChainlogClient(ClientHandle handle, String clientId, @Nullable Runnable closeAction) {
+    this(handle, clientId, closeAction, null);
+  }
+
+  private ChainlogClient(
+      ClientHandle handle,
+      String clientId,
+      @Nullable Runnable closeAction,
+      @Nullable RelayedSender sender) {
+    this.sender = sender;
     this.handle = handle;
     this.clientId = clientId;
     this.clientIdBytes = Arguments.encodeClientId(clientId);
@@ -55,6 +66,11 @@ public final class ChainlogClient implements AutoCloseable {
    */
   public ChainlogClient withClientId(String otherClientId) {
     return new ChainlogClient(handle, otherClientId, null);
+  }
+
+  /** Returns a view that appends for {@code relayedSender}, which needs an admin of all topics. */
+  public ChainlogClient withSender(RelayedSender relayedSender) {
+    return new ChainlogClient(handle, clientId, null, relayedSender);
   }
 
   /** Returns a view of a client that has the credential of this client's runtime. */
@@ -171,7 +187,7 @@ public final class ChainlogClient implements AutoCloseable {
     Arguments.checkRange("byte count of entries", entries.length, 1, EntryGroups.MAX_BYTES);
     EntryGroups.checkGroup(entries);
     return handle.callCore(
-        core -> core.appendGroup(log, previousRequestId, maxPriorRequestId, entries));
+        core -> core.appendGroup(log, previousRequestId, maxPriorRequestId, entries, sender));
   }
 
   /** Reads up to {@code maxEntries} entries, and at least one unless the log ends there. */
@@ -428,7 +444,8 @@ public final class ChainlogClient implements AutoCloseable {
             future,
             verdict.lastSeenFailure(),
             expectedLayout,
-            completion::publishRequestId);
+            completion::publishRequestId,
+            sender);
     if (!handle.submitCall(() -> core.submitAppend(submission))) {
       completion.accept(AppendResult.createRefusal(requestId, ClientCore.createClosedFailure()));
     }

@@ -42,7 +42,9 @@ public enum ErrorCode {
   DISK_FULL(24, true),
   /** The node has no current chain table, or the chain cannot answer now. */
   UNAVAILABLE(25, true),
-  TOO_MANY_CONNECTIONS(26, true);
+  TOO_MANY_CONNECTIONS(26, true),
+  /** The sender has continued beyond a quota. {@link Response.Throttled} precedes it. */
+  QUOTA_EXCEEDED(27, true);
 
   private final int wireValue;
   private final boolean retryable;
@@ -58,6 +60,9 @@ public enum ErrorCode {
    * concludes that the event was stored, sends it under a new id, or retries without end.
    */
   public ErrorCode convertCode(ProtocolOptions options) {
+    if (this == QUOTA_EXCEEDED && !options.hasQuotas()) {
+      return OVERLOADED;
+    }
     if (this == ARCHIVE_CORRUPT && !options.hasGrantedOptions()) {
       return CHECKSUM_MISMATCH;
     }

@@ -10,6 +10,7 @@ public record ProtocolOptions(int bits) {
   private static final int UNDECIDABLE_REQUESTS = 4;
   private static final int GRANTED_OPTIONS = 8;
   private static final int STREAM_DECLARATIONS = 0x10;
+  private static final int QUOTAS = 0x20;
 
   /** A node refuses a connection without these, which only the client of release 1.0.0 lacks. */
   public static final ProtocolOptions REQUIRED =
@@ -20,7 +21,7 @@ public record ProtocolOptions(int bits) {
       new ProtocolOptions(REQUIRED.bits | UNDECIDABLE_REQUESTS);
 
   public static final ProtocolOptions ALL =
-      new ProtocolOptions(RELEASE_1_1.bits | GRANTED_OPTIONS | STREAM_DECLARATIONS);
+      new ProtocolOptions(RELEASE_1_1.bits | GRANTED_OPTIONS | STREAM_DECLARATIONS | QUOTAS);
 
   /** Returns whether {@link ErrorCode#REQUEST_UNDECIDABLE} may be sent. */
   public boolean hasUndecidableRequests() {
@@ -38,6 +39,14 @@ public record ProtocolOptions(int bits) {
   /** Returns whether the node takes {@link Request.DeclareStream}, and names the connection. */
   public boolean hasStreamDeclarations() {
     return hasGrantedOptions() && (bits & STREAM_DECLARATIONS) != 0;
+  }
+
+  /**
+   * Returns whether {@link Response.Throttled}, {@link ErrorCode#QUOTA_EXCEEDED} and {@link
+   * Request.DeclareSender} may be sent.
+   */
+  public boolean hasQuotas() {
+    return (bits & QUOTAS) != 0;
   }
 
   /** Returns the options that a node of this release grants to a request for these. */

@@ -162,6 +162,12 @@ public sealed interface Request {
   record SelectStream(int correlationId, int streamIndex, boolean isNew, String principal)
       implements GatewayRequest {}
 
+  /**
+   * Names the credential for which a relay sends its later appends, or with an empty id its own. It
+   * has no response.
+   */
+  record DeclareSender(int correlationId, String credentialId) implements GatewayRequest {}
+
   /** Answered by the bytes that the connection may have unanswered in each log. */
   record GetCredit(int correlationId) implements GatewayRequest {}
 

@@ -47,6 +47,7 @@ public final class RequestCodec {
   private static final int FIND_SIZE_BOUNDARY = 15;
   private static final int FIND_PRODUCER_TIMESTAMP = 16;
   private static final int DECLARE_STREAM = 22;
+  private static final int DECLARE_SENDER = 23;
   private static final int WATCH_ROUTE = 40;
   private static final int REPORT_LATE_APPEND = 41;
 
@@ -79,6 +80,8 @@ public final class RequestCodec {
           .writeInt(selection.streamIndex())
           .writeBoolean(selection.isNew());
       writeString(output, selection.principal());
+    } else if (request instanceof Request.DeclareSender declaration) {
+      writeString(beginFrame(output, DECLARE_SENDER, correlationId), declaration.credentialId());
     } else if (request instanceof Request.GetCredit) {
       beginFrame(output, GET_CREDIT, correlationId);
     } else if (request instanceof Request.DeclareStream declaration) {
@@ -191,6 +194,7 @@ public final class RequestCodec {
       case APPEND_CONDITIONAL_GROUP_TYPE ->
           new Request.AppendGroup(
               id, frame.readInt(), frame.readLong(), frame.readLong(), readGroup(frame));
+      case DECLARE_SENDER -> new Request.DeclareSender(id, readString(frame));
       case SELECT_STREAM ->
           new Request.SelectStream(id, frame.readInt(), frame.readBoolean(), readString(frame));
       case GET_CREDIT -> new Request.GetCredit(id);

@@ -64,6 +64,12 @@ public sealed interface Response {
   record Refused(int correlationId, ErrorCode code, String message, @Nullable LogRoute route)
       implements Response {}
 
+  /**
+   * The sender is above a quota, and should send nothing further to this log for {@code delayMs}.
+   * The answer to the append follows.
+   */
+  record Throttled(int correlationId, int delayMs) implements Response {}
+
   /** The append may still commit. The client sends it again to the head in {@code route}. */
   record OutcomeUnknown(int correlationId, LogRoute route) implements Response {}
 

@@ -26,6 +26,7 @@ public final class ResponseCodec {
   private static final int ADMIN = 75;
   private static final int STOPPING = 76;
   private static final int WELCOME_WITH_OPTIONS = 77;
+  private static final int THROTTLED = 78;
 
   private ResponseCodec() {}
 
@@ -74,6 +75,8 @@ public final class ResponseCodec {
       }
     } else if (response instanceof Response.Pong) {
       beginFrame(output, PONG, correlationId);
+    } else if (response instanceof Response.Throttled throttled) {
+      beginFrame(output, THROTTLED, correlationId).writeInt(throttled.delayMs());
     } else if (response instanceof Response.Stopping) {
       beginFrame(output, STOPPING, correlationId);
     } else if (response instanceof Response.Topic topic) {
@@ -129,6 +132,7 @@ public final class ResponseCodec {
     return switch (type) {
       case WELCOME, WELCOME_WITH_OPTIONS -> readWelcome(id, type == WELCOME_WITH_OPTIONS, frame);
       case PONG -> new Response.Pong(id);
+      case THROTTLED -> new Response.Throttled(id, frame.readInt());
       case STOPPING -> new Response.Stopping(id);
       case TOPIC -> readTopic(id, frame);
       case ROUTE -> new Response.Route(id, readRoute(frame));

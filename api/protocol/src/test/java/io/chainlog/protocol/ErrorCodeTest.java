@@ -25,4 +25,12 @@ final class ErrorCodeTest {
     assertThat(code.convertCode(ProtocolOptions.RELEASE_1_1))
         .isEqualTo(ErrorCode.CHECKSUM_MISMATCH);
   }
+
+  @Test
+  void sendsAnExceededQuotaToEarlierClientsAsBackpressure() {
+    ErrorCode code = ErrorCode.QUOTA_EXCEEDED;
+
+    assertThat(code.convertCode(ProtocolOptions.ALL)).isEqualTo(code);
+    assertThat(code.convertCode(ProtocolOptions.RELEASE_1_1)).isEqualTo(ErrorCode.OVERLOADED);
+  }
 }

@@ -52,11 +52,12 @@ final class MessageSamples {
         new Request.Read(id, logId, random.nextLong(), random.nextInt(), random.nextInt()),
         new Request.GetOffsetRange(id, logId),
         new Request.FindSizeBoundary(id, logId, random.nextLong()),
-        new Request.FindTimestamp(id, logId, random.nextLong()),
+        new Request.FindTimestamp(id, logId, random.nextLong(), random.nextBoolean()),
         new Request.GetHighestRequestId(id, logId, createText()),
         new Request.FindRequest(id, logId, createText(), random.nextLong()),
         new Request.Subscribe(id, logId, random.nextLong(), random.nextInt()),
         new Request.GrantCredit(id, logId, random.nextInt()),
+        new Request.DeclareSender(id, createText()),
         new Request.Unsubscribe(id, logId),
         new Request.Admin(id, createText()));
   }
@@ -79,6 +80,7 @@ final class MessageSamples {
         new Response.Welcome(
             id, random.nextLong(), createText(), random.nextInt(), random.nextLong()),
         new Response.Pong(id),
+        new Response.Throttled(id, random.nextInt()),
         new Response.Stopping(id),
         new Response.Topic(
             id,

@@ -396,7 +396,8 @@ final class ModelNode implements PollConnection {
                     replica.rebuilt,
                     replica.position,
                     false,
-                    comparedHolders)));
+                    comparedHolders,
+                    List.of())));
     var descriptor =
         new NodeDescriptor(
             identity, host + ":1", host + ":2", "", hostLabel, rack, "", directoryFingerprint, "");

@@ -109,6 +109,14 @@ final class RelayStream {
   }
 
   void handleResponse(RelayedAppend relayed, Response response) {
+    if (response instanceof Response.Throttled throttled) {
+      if (key.device().getProtocolOptions().hasQuotas()) {
+        key.device()
+            .sendResponse(
+                new Response.Throttled(relayed.append.getCorrelationId(), throttled.delayMs()));
+      }
+      return;
+    }
     finishAttempt(relayed);
     relayed.hasUnresolvedAttempt |= response instanceof Response.OutcomeUnknown;
     if (response instanceof Response.Acknowledged answer) {

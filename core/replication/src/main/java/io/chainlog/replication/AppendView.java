@@ -1,5 +1,6 @@
 package io.chainlog.replication;
 
+import io.chainlog.cluster.Sender;
 import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.EntryGroups;
@@ -31,6 +32,10 @@ public final class AppendView {
   public record Violation(ErrorCode code, String message) {}
 
   private @Nullable Violation violation;
+  private String credentialId = "";
+
+  /** Created on demand, because most appends need none. */
+  private @Nullable Sender sender;
 
   /** The driver has checked the entry's structure, size, checksum and authorization. */
   public AppendView wrapEntry(
@@ -41,6 +46,7 @@ public final class AppendView {
     this.buffer = buffer;
     this.entryIndex = entryIndex;
     this.violation = null;
+    this.sender = null;
     return this;
   }
 
@@ -51,6 +57,29 @@ public final class AppendView {
   public AppendView setViolation(@Nullable Violation violation) {
     this.violation = violation;
     return this;
+  }
+
+  public AppendView setCredentialId(String value) {
+    credentialId = value;
+    sender = null;
+    return this;
+  }
+
+  public Sender getSender() {
+    if (sender == null) {
+      sender = new Sender(credentialId, getClientId());
+    }
+    return sender;
+  }
+
+  boolean hasClientId(byte[] clientId) {
+    return Arrays.equals(
+        buffer,
+        entryIndex + EntryFormat.HEADER_BYTES,
+        EntryFormat.getPayloadIndex(buffer, entryIndex),
+        clientId,
+        0,
+        clientId.length);
   }
 
   public @Nullable Violation getViolation() {
@@ -204,6 +233,7 @@ public final class AppendView {
     byte[] entry = Arrays.copyOfRange(buffer, entryIndex, entryIndex + getEntryLength());
     return new AppendView()
         .wrapEntry(correlationId, logId, previousRequestId, entry, 0)
-        .setViolation(violation);
+        .setViolation(violation)
+        .setCredentialId(credentialId);
   }
 }

@@ -6,6 +6,7 @@ import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.QuotaTable;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.ErrorCode;
@@ -44,6 +45,7 @@ public final class ChainTable {
   private List<GatewayDescriptor> gateways = List.of();
   private long topicGeneration;
   private long copyLimitBytesPerSecond;
+  private QuotaTable quotas = QuotaTable.EMPTY;
 
   /** Returns false, and changes nothing, if {@code update} does not continue this version. */
   public boolean applyUpdate(TableUpdate update) {
@@ -66,6 +68,7 @@ public final class ChainTable {
     update.chains().forEach(chain -> chains.put(chain.logId(), chain));
     if (update.catalog() != null) {
       raiseClusterVersion(update.catalog().getClusterVersion());
+      quotas = new QuotaTable(update.catalog().quotas());
       update.catalog().deletedTopics().forEach(this::deleteTopic);
       lossesByLogId =
           update.catalog().losses().stream()
@@ -180,6 +183,10 @@ public final class ChainTable {
 
   public long getCopyLimitBytesPerSecond() {
     return copyLimitBytesPerSecond;
+  }
+
+  public QuotaTable getQuotas() {
+    return quotas;
   }
 
   public List<TopicDescriptor> getTopics() {

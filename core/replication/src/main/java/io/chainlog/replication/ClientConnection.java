@@ -50,6 +50,12 @@ public interface ClientConnection {
     return streams == null ? this : streams.getSelectedStream();
   }
 
+  /** Returns the id of the credential for which an append that arrives now was sent. */
+  default String getAppendPrincipal() {
+    ForwardedStreams streams = findForwardedStreams();
+    return streams == null ? getPrincipal() : streams.getSelectedPrincipal();
+  }
+
   /** Returns the limit for new entries. A retry of a stored entry may exceed it. */
   default int getMaxPayloadBytes() {
     return EntryFormat.MAX_PAYLOAD_BYTES;

@@ -18,6 +18,7 @@ public final class ForwardedStreams {
   private final ClientConnection link;
   private final List<ForwardedStream> streams = new ArrayList<>(0);
   private ClientConnection selectedStream;
+  private String relayedPrincipal = "";
 
   public ForwardedStreams(ClientConnection link) {
     this.link = link;
@@ -52,6 +53,15 @@ public final class ForwardedStreams {
   /** Returns the link itself until a stream was selected. */
   ClientConnection getSelectedStream() {
     return selectedStream;
+  }
+
+  /** See {@link Request.DeclareSender}. */
+  public void setRelayedPrincipal(String credentialId) {
+    relayedPrincipal = credentialId;
+  }
+
+  String getSelectedPrincipal() {
+    return relayedPrincipal.isEmpty() ? selectedStream.getPrincipal() : relayedPrincipal;
   }
 
   /** No head admits a further append of the link. */

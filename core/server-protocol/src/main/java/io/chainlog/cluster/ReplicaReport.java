@@ -1,5 +1,6 @@
 package io.chainlog.cluster;
 
+import io.chainlog.cluster.wire.SinceVersion;
 import java.util.Comparator;
 import java.util.List;
 
@@ -23,6 +24,7 @@ import java.util.List;
  * @param endPosition the end of its log including unsynced records, which followers also receive
  * @param hasSuspectFiles whether a file that it could not read may hold one of its missing ranges
  * @param comparedHolders while its copy has no source: the holders that have reported their ranges
+ * @param heaviestSenders from a head: its heavy and its throttled senders
  */
 public record ReplicaReport(
     int logId,
@@ -46,7 +48,8 @@ public record ReplicaReport(
     boolean rebuilt,
     LogPosition endPosition,
     boolean hasSuspectFiles,
-    List<NodeIdentity> comparedHolders) {
+    List<NodeIdentity> comparedHolders,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) List<SenderRate> heaviestSenders) {
 
   /** The longest {@code missingRanges}. */
   public static final int MAX_RANGE_COUNT = 128;

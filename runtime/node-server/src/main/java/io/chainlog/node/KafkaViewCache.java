@@ -67,7 +67,8 @@ public final class KafkaViewCache {
             table.getGateways(),
             localReplicas,
             table.hasHadLog(),
-            table.getClusterVersion()));
+            table.getClusterVersion(),
+            table.getQuotas()));
   }
 
   private record NodeReplicas(Executor coreThread, NodeCore core)

@@ -1,6 +1,7 @@
 package io.chainlog.node;
 
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.SenderRate;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.http.monitoring.MetricSet;
 import io.chainlog.http.monitoring.ProcessProbe;
@@ -100,6 +101,9 @@ final class NodeProbe implements ProcessProbe {
       if (topic != null) {
         String logIndex = Integer.toString(topic.logIds().indexOf(report.logId()));
         addReplicaMetrics(metrics, report, "topic", topic.name(), "log", logIndex);
+        report
+            .heaviestSenders()
+            .forEach(rate -> addSenderMetrics(metrics, rate, topic.name(), logIndex));
       }
     }
     return metrics;
@@ -133,6 +137,27 @@ final class NodeProbe implements ProcessProbe {
           "reason",
           reason.getLabel());
     }
+  }
+
+  private static void addSenderMetrics(
+      MetricSet metrics, SenderRate rate, String topic, String logIndex) {
+    String[] labels = {
+      "topic",
+      topic,
+      "log",
+      logIndex,
+      "credential",
+      rate.sender().credentialId(),
+      "client_id",
+      rate.sender().clientId()
+    };
+    metrics.addGauge(
+        "sender_bytes_per_second",
+        "Append rate of one of the three heaviest senders of a log.",
+        rate.bytesPerSecond(),
+        labels);
+    metrics.addFlag(
+        "sender_throttled", "Whether a quota delays that sender.", rate.throttled(), labels);
   }
 
   private void addReplicaMetrics(MetricSet metrics, ReplicaReport report, String... labels) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
+import io.chainlog.systemtest.support.KafkaLoad;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,7 @@ final class KafkaUnacknowledgedIT {
       var _ = producer.send(new ProducerRecord<>("default", 1, null, "x".repeat(2 << 20)));
       producer.flush();
       Clusters.createWait("the end of the connection")
-          .until(() -> readMetric(producer, "connection-close-total") > 0);
+          .until(() -> KafkaLoad.readMetric(producer, "connection-close-total") > 0);
     }
 
     Clusters.createWait("the warning")
@@ -69,13 +70,6 @@ final class KafkaUnacknowledgedIT {
                 assertThat(cluster.getNodes().getFirst().getLogFile())
                     .content()
                     .contains("acks=0 for log=default/1", "maxPayloadBytes"));
-  }
-
-  private static double readMetric(KafkaProducer<?, ?> producer, String name) {
-    return producer.metrics().entrySet().stream()
-        .filter(metric -> metric.getKey().name().equals(name))
-        .mapToDouble(metric -> (double) metric.getValue().metricValue())
-        .sum();
   }
 
   private KafkaProducer<String, String> startProducer() {

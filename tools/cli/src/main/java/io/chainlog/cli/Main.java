@@ -6,6 +6,7 @@ import io.chainlog.cli.admin.ControllerCommand;
 import io.chainlog.cli.admin.GatewayCommand;
 import io.chainlog.cli.admin.LogCommand;
 import io.chainlog.cli.admin.NodeCommand;
+import io.chainlog.cli.admin.QuotaCommand;
 import io.chainlog.cli.admin.SiteCommand;
 import io.chainlog.cli.admin.TopicCommand;
 import io.chainlog.cli.data.AppendCommand;
@@ -109,6 +110,7 @@ public final class Main {
     factories.put("cluster", () -> new ClusterCommand());
     factories.put("topic", () -> new TopicCommand());
     factories.put("archive", () -> new ArchiveCommand());
+    factories.put("quota", () -> new QuotaCommand());
     factories.put("log", () -> new LogCommand());
     factories.put("node", () -> new NodeCommand());
     factories.put("gateway", () -> new GatewayCommand());

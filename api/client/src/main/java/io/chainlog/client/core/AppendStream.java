@@ -3,6 +3,7 @@ package io.chainlog.client.core;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.AppendResult.Status;
 import io.chainlog.client.ChainlogException;
+import io.chainlog.client.RelayedSender;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -66,6 +67,10 @@ final class AppendStream extends PendingOperation {
   private boolean hasFinalRefusal;
   private int retryCount;
   private long retryNanos;
+
+  /** Whether a quota has set {@code retryNanos}, and nothing was sent since. */
+  private boolean isThrottled;
+
   private long routeEpoch = -1;
 
   /** The time of the last acknowledgement, or of a later append that found the stream empty. */
@@ -113,6 +118,7 @@ final class AppendStream extends PendingOperation {
     PendingAppend awaitedAppend = findOldestAwaitedAppend();
     if (awaitedAppend != null && nowNanos - awaitedAppend.submitNanos >= timeoutNanos) {
       String awaited = log + " at " + (session == null ? "no head" : session);
+      awaited += isThrottled ? ", which throttles this client by a quota" : "";
       abandonUnresolvedAppends(awaitedAppend);
       failSuffix(
           awaitedAppend, CoreContext.createTimeout(timeoutNanos, awaited, findLastFailure()));
@@ -123,6 +129,10 @@ final class AppendStream extends PendingOperation {
     }
     if (oldest == null) {
       return IDLE;
+    }
+    if (isThrottled && window.isEmpty() && retryNanos - nowNanos > 0) {
+      // The head owes no answer, so it is not late.
+      recordProgress(nowNanos);
     }
     ChainlogException failure = findLastFailure();
     long waitedNanos = nowNanos - progressNanos;
@@ -178,7 +188,7 @@ final class AppendStream extends PendingOperation {
       return;
     }
     ChainlogException failure = source.createFailure(response);
-    if (failure.getErrorCode().isRetryable()) {
+    if (RelayedSender.isRetried(failure.getErrorCode(), append.sender)) {
       startRetry(failure, nowNanos);
     } else {
       append.finalRefusal = failure;
@@ -203,6 +213,14 @@ final class AppendStream extends PendingOperation {
       context.runCallback(
           append.callback, createResult(append, Status.ACKNOWLEDGED, append.offset, null));
     }
+  }
+
+  /** Sends nothing for {@code delayNanos}. The attempts in flight are answered as usual. */
+  void pauseStream(long delayNanos) {
+    long nowNanos = context.getNowNanos();
+    retryNanos = nowNanos + Math.max(delayNanos, isThrottled ? retryNanos - nowNanos : 0);
+    isThrottled = true;
+    context.operations.runOperation(this, nowNanos);
   }
 
   void handleConnectionLoss(PendingAppend append, ChainlogException cause) {
@@ -264,7 +282,8 @@ final class AppendStream extends PendingOperation {
     isRefused = !isBackpressure(failure);
     // A probe takes at most about a quarter of a link of 32 Mbit/s.
     long maxNanos = RETRY_MAX_NANOS + 1000L * Objects.requireNonNull(oldest).entry.length;
-    retryNanos = nowNanos + context.computeBackoffNanos(RETRY_BASE_NANOS, retryCount++, maxNanos);
+    long backoffNanos = context.computeBackoffNanos(RETRY_BASE_NANOS, retryCount++, maxNanos);
+    retryNanos = nowNanos + Math.max(backoffNanos, isThrottled ? retryNanos - nowNanos : 0);
     window.recordRefusal();
     if (isBackpressure(failure)) {
       // The head has answered, so the backoff is not lateness.
@@ -274,6 +293,7 @@ final class AppendStream extends PendingOperation {
 
   private static boolean isBackpressure(ChainlogException failure) {
     return failure.getErrorCode() == ErrorCode.OVERLOADED
+        || failure.getErrorCode() == ErrorCode.QUOTA_EXCEEDED
         || failure.getErrorCode() == ErrorCode.DISK_FULL;
   }
 
@@ -341,6 +361,14 @@ final class AppendStream extends PendingOperation {
     if (hasLateAttempt(head, nowNanos)) {
       return;
     }
+    if (isThrottled) {
+      // A whole window would only earn the next pause, and a longer one.
+      isThrottled = false;
+      window.recordRefusal();
+      if (window.isEmpty()) {
+        recordProgress(nowNanos);
+      }
+    }
     while (sendCursor != null && window.hasSpace(sendCursor.entry.length)) {
       PendingAppend append = sendCursor;
       if (!requestIds.ensureRequestId(append)) {
@@ -363,6 +391,7 @@ final class AppendStream extends PendingOperation {
   private void sendAppend(EndpointSession head, PendingAppend append, long nowNanos) {
     long previousRequestId = linkTarget == null ? Request.NO_REQUEST_ID : linkTarget.getRequestId();
     head.getDeclarations().declareStream(log);
+    head.declareSender(append.sender);
     append.correlationId = head.addHandler(append, nowNanos);
     head.sendRequest(
         new Request.Append(append.correlationId, log.getLogId(), previousRequestId, append.entry));

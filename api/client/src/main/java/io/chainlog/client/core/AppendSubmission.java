@@ -2,6 +2,7 @@ package io.chainlog.client.core;
 
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.Destination;
+import io.chainlog.client.RelayedSender;
 import io.chainlog.client.TopicLayout;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -28,4 +29,5 @@ public record AppendSubmission(
     @Nullable Future<?> future,
     StreamFailure lastSeenFailure,
     @Nullable TopicLayout expectedLayout,
-    LongPredicate requestIdPublisher) {}
+    LongPredicate requestIdPublisher,
+    @Nullable RelayedSender sender) {}

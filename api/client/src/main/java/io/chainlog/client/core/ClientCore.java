@@ -7,6 +7,7 @@ import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.client.ReadResult;
+import io.chainlog.client.RelayedSender;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
@@ -77,7 +78,8 @@ public final class ClientCore {
             null,
             getLastSeenFailure(true),
             null,
-            id -> true));
+            id -> true,
+            null));
   }
 
   /** Returns the last failure that the calling thread could have seen. Safe on any thread. */
@@ -127,17 +129,21 @@ public final class ClientCore {
   }
 
   public CompletableFuture<Long> appendGroup(
-      LogName log, long previousRequestId, long maxPriorRequestId, byte[] entries) {
+      LogName log,
+      long previousRequestId,
+      long maxPriorRequestId,
+      byte[] entries,
+      @Nullable RelayedSender sender) {
     return resolveLog(log)
         .thenCompose(
             state ->
-                Query.startQuery(
+                Query.startAppend(
                     pool,
                     state.targetHead(),
                     id ->
                         new Request.AppendGroup(
                             id, state.getLogId(), previousRequestId, maxPriorRequestId, entries),
-                    Response.Acknowledged.class))
+                    sender))
         .thenApply(Response.Acknowledged::offset);
   }
 

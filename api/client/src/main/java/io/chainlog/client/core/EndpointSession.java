@@ -3,6 +3,7 @@ package io.chainlog.client.core;
 import static io.chainlog.client.core.PendingRequests.CONNECTION_CORRELATION_ID;
 
 import io.chainlog.client.ChainlogException;
+import io.chainlog.client.RelayedSender;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.FrameFormat;
 import io.chainlog.protocol.ProtocolOptions;
@@ -57,6 +58,9 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   /** The correlation id of the response that has arrived in part, or 0. */
   private int partialCorrelationId;
+
+  /** The last {@link Request.DeclareSender} of {@code connection}. */
+  private String declaredCredentialId = "";
 
   EndpointSession(CoreContext context, SessionPool pool, String address) {
     this.context = context;
@@ -238,6 +242,15 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     return requests.allocateCorrelationId();
   }
 
+  /** Tells the node for whom the next append is sent. */
+  void declareSender(@Nullable RelayedSender sender) {
+    String credentialId = sender == null ? "" : sender.getCredentialId();
+    if (!credentialId.equals(declaredCredentialId) && getOptions().hasQuotas()) {
+      declaredCredentialId = credentialId;
+      sendRequest(new Request.DeclareSender(allocateCorrelationId(), credentialId));
+    }
+  }
+
   void sendRequest(Request request) {
     if (request instanceof Request.Append append) {
       silence.recordAppend(append.entry().length);
@@ -343,6 +356,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
       closeConnection(createFailure(ErrorCode.UNAVAILABLE, "no response for " + silenceMs + " ms"));
     }
     connection = opened;
+    declaredCredentialId = "";
     silence.recordReceivedBytes(nowNanos);
     declarations.recordConnection(welcome);
     history.recordWelcome();
@@ -445,6 +459,10 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     }
     history.recordResponse();
     silence.recordResponse();
+    if (response instanceof Response.Throttled throttled) {
+      handler.handleThrottle(throttled.delayMs());
+      return;
+    }
     if (!handler.isStreaming()) {
       removeHandler(response.correlationId());
     }

@@ -2,6 +2,7 @@ package io.chainlog.client.core;
 
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogException;
+import io.chainlog.client.RelayedSender;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -18,6 +19,7 @@ final class PendingAppend implements ResponseHandler {
   final @Nullable Future<?> future;
   final LongPredicate requestIdPublisher;
   final long submitNanos;
+  final @Nullable RelayedSender sender;
 
   @Nullable PendingAppend previous;
   @Nullable PendingAppend next;
@@ -50,6 +52,7 @@ final class PendingAppend implements ResponseHandler {
     this.future = submission.future();
     this.requestIdPublisher = submission.requestIdPublisher();
     this.submitNanos = submitNanos;
+    this.sender = submission.sender();
     this.isAutomatic = getRequestId() == Request.NO_REQUEST_ID;
   }
 
@@ -61,6 +64,15 @@ final class PendingAppend implements ResponseHandler {
   @Override
   public void handleResponse(Response response) {
     stream.handleResponse(this, response);
+  }
+
+  @Override
+  public void handleThrottle(int delayMs) {
+    if (sender == null) {
+      stream.pauseStream(delayMs * 1_000_000L);
+    } else {
+      sender.recordThrottle(delayMs);
+    }
   }
 
   @Override

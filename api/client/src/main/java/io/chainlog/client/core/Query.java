@@ -1,6 +1,7 @@
 package io.chainlog.client.core;
 
 import io.chainlog.client.ChainlogException;
+import io.chainlog.client.RelayedSender;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -56,6 +57,11 @@ final class Query<T extends Response> extends PendingOperation {
   private final List<EndpointSession> connectingSessions = new ArrayList<>(1);
 
   private @Nullable ChainlogException lastFailure;
+  private @Nullable RelayedSender sender;
+
+  /** Whether an attempt may have had an effect, so that a refusal is not the outcome. */
+  private boolean hasUnresolvedAttempt;
+
   private @Nullable ChainlogException authenticationFailure;
 
   /** The addresses without a connection since the first {@code authenticationFailure}. */
@@ -82,6 +88,18 @@ final class Query<T extends Response> extends PendingOperation {
   static <T extends Response> CompletableFuture<T> startQuery(
       SessionPool pool, Target target, IntFunction<Request> createRequest, Class<T> answerType) {
     var query = new Query<>(pool, target, createRequest, answerType);
+    query.context.operations.runOperation(query, query.startNanos);
+    return query.answer;
+  }
+
+  /** Starts the append of a group, which {@code createRequest} builds from a correlation id. */
+  static CompletableFuture<Response.Acknowledged> startAppend(
+      SessionPool pool,
+      Target target,
+      IntFunction<Request> createRequest,
+      @Nullable RelayedSender sender) {
+    var query = new Query<>(pool, target, createRequest, Response.Acknowledged.class);
+    query.sender = sender;
     query.context.operations.runOperation(query, query.startNanos);
     return query.answer;
   }
@@ -218,6 +236,9 @@ final class Query<T extends Response> extends PendingOperation {
       if (session.isReady()) {
         var attempt = new Attempt(session, nowNanos);
         attempts.add(attempt);
+        if (answerType == Response.Acknowledged.class) {
+          session.declareSender(sender);
+        }
         session.sendRequest(createRequest.apply(attempt.correlationId));
       } else if (failure != null) {
         handleConnectFailure(session, failure, nowNanos);
@@ -310,8 +331,9 @@ final class Query<T extends Response> extends PendingOperation {
       if (target.log() != null) {
         target.log().learnRoute(response);
       }
+      hasUnresolvedAttempt |= !(response instanceof Response.Refused) || !attempts.isEmpty();
       // Only the caller can supply a missing predecessor.
-      if (failure.getErrorCode().isRetryable()
+      if (RelayedSender.isRetried(failure.getErrorCode(), hasUnresolvedAttempt ? null : sender)
           && failure.getErrorCode() != ErrorCode.PREDECESSOR_MISSING) {
 
         scheduleRetry(failure, nowNanos);
@@ -322,7 +344,15 @@ final class Query<T extends Response> extends PendingOperation {
     }
 
     @Override
+    public void handleThrottle(int delayMs) {
+      if (sender != null) {
+        sender.recordThrottle(delayMs);
+      }
+    }
+
+    @Override
     public void handleConnectionLoss(ChainlogException cause) {
+      hasUnresolvedAttempt = true;
       if (isRepeatable()) {
         attempts.remove(this);
         scheduleRetry(cause, context.getNowNanos());

@@ -10,6 +10,9 @@ interface ResponseHandler {
   /** The connection closed first. This must not send, or remove a handler. */
   void handleConnectionLoss(ChainlogException cause);
 
+  /** A quota asks the sender of this append to pause. The response follows. */
+  default void handleThrottle(int delayMs) {}
+
   /** Returns whether more responses follow, until the handler is removed. */
   default boolean isStreaming() {
     return false;

@@ -339,7 +339,8 @@ class AppendTest {
             result,
             client.getLastSeenFailure(true),
             null,
-            id -> true));
+            id -> true,
+            null));
     assertThat(network.awaitResult(result).isAcknowledged()).isTrue();
     return result.join().requestId();
   }

@@ -420,7 +420,9 @@ class ClientFailoverTest {
     byte[] entry =
         NewEntry.of(LOG, new byte[1]).withRequestId(1).encodeEntry("truck".getBytes(UTF_8));
 
-    assertThat(network.awaitResult(client.appendGroup(LOG, 0, Request.AppendGroup.NO_LIMIT, entry)))
+    assertThat(
+            network.awaitResult(
+                client.appendGroup(LOG, 0, Request.AppendGroup.NO_LIMIT, entry, null)))
         .isEqualTo(1);
     assertThat(cluster.countRequests(Request.AppendGroup.class)).isEqualTo(2);
   }

@@ -96,7 +96,8 @@ class RejectedCredentialTest {
 
   private static CompletableFuture<Long> appendGroup(ClientCore client, long requestId) {
     byte[] entry = EntryFormat.encodeEntry(new byte[] {'a'}, requestId, new byte[1]);
-    return client.appendGroup(LOG, Request.NO_REQUEST_ID, Request.AppendGroup.NO_LIMIT, entry);
+    return client.appendGroup(
+        LOG, Request.NO_REQUEST_ID, Request.AppendGroup.NO_LIMIT, entry, null);
   }
 
   @Test

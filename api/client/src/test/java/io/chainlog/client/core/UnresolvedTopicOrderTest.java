@@ -49,7 +49,7 @@ class UnresolvedTopicOrderTest {
 
     client.submitAppend(
         new AppendSubmission(
-            "truck", LOG, entry, successor::complete, null, seenBefore, null, id -> true));
+            "truck", LOG, entry, successor::complete, null, seenBefore, null, id -> true, null));
 
     assertThat(network.awaitAll(List.of(successor))).isZero();
     assertThat(successor.join().status()).isEqualTo(AppendResult.Status.REFUSED);

@@ -2,12 +2,17 @@ package io.chainlog.controller.admin;
 
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.Quota;
+import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.SenderStatus;
+import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.planning.ReplicaView;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Changes the quotas, and lists the senders that may need one. */
@@ -17,6 +22,7 @@ final class QuotaOperations {
 
   static final long MIN_BYTES_PER_SECOND = 1000;
   private static final long MAX_BYTES_PER_SECOND = 1_000_000_000_000L;
+  private static final int MAX_LISTED_SENDER_COUNT = 10;
   private static final Pattern NAME_PATTERN = Pattern.compile("[^*\\p{Cntrl}]{1,255}\\*?|\\*");
 
   private QuotaOperations() {}
@@ -45,6 +51,39 @@ final class QuotaOperations {
     }
     return AdminOutcome.createResult(
         false, new Change.PutSettings(state.getSettings().withQuotas(quotas)), effect);
+  }
+
+  /** Returns the throttled senders, and then the heaviest others, that live heads report. */
+  static List<SenderStatus> listHeaviestSenders(List<ChainView> views) {
+    var senders = new ArrayList<SenderStatus>();
+    for (ChainView view : views) {
+      if (view.getChain().members().isEmpty()) {
+        continue;
+      }
+      ReplicaView head = view.getReplica(view.getChain().members().getFirst().identity());
+      ReplicaReport report = head.report();
+      if (report != null && head.node().isLive()) {
+        report
+            .heaviestSenders()
+            .forEach(
+                rate ->
+                    senders.add(
+                        new SenderStatus(
+                            view.log().topic(),
+                            view.log().index(),
+                            rate.sender().credentialId(),
+                            rate.sender().clientId(),
+                            rate.bytesPerSecond(),
+                            rate.throttled())));
+      }
+    }
+    return senders.stream()
+        .sorted(
+            Comparator.comparing(SenderStatus::throttled)
+                .thenComparingLong(SenderStatus::bytesPerSecond)
+                .reversed())
+        .limit(MAX_LISTED_SENDER_COUNT)
+        .toList();
   }
 
   /** Refuses a quota that could never apply. */

@@ -149,7 +149,7 @@ public final class StatusBuilder {
         clusterVersion,
         gateways.stream().map(GatewayStatus::createStatus).toList(),
         settings.quotas(),
-        List.of());
+        QuotaOperations.listHeaviestSenders(views));
   }
 
   private NodeStatus buildNode(NodeView node, int replicaCount, int headCount) {

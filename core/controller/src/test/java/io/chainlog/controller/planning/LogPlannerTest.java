@@ -348,6 +348,7 @@ class LogPlannerTest {
             false,
             new LogPosition(markerEpoch, 10),
             false,
+            List.of(),
             List.of());
     var poll =
         new Poll(

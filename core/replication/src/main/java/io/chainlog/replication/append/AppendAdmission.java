@@ -10,6 +10,7 @@ import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.ClientIdExpiry;
 import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.RequestRefuser;
+import io.chainlog.replication.quota.QuotaEnforcer;
 import io.chainlog.storage.LogStore;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +33,14 @@ final class AppendAdmission {
   private final RequestRefuser refuser;
   private final AppendSequencer sequencer;
   private final ClientIdExpiry expiry;
+  private final QuotaEnforcer quotas;
 
   AppendAdmission(AppendServices services, AppendSequencer sequencer) {
     this.log = services.log();
     this.refuser = services.refuser();
     this.expiry = new ClientIdExpiry(log, services.clock());
     this.sequencer = sequencer;
+    this.quotas = services.quotas();
   }
 
   /**
@@ -140,6 +143,15 @@ final class AppendAdmission {
     if (append.isConditional()) {
       return admitConditionalGroup(connection, append, highestId);
     }
+    return sequenceAppend(connection, append);
+  }
+
+  /** Quotas come last, so that retries and refused appends cost nothing. */
+  private Outcome sequenceAppend(ClientConnection connection, AppendView append) {
+    String refusal = quotas.chargeAppend(connection, append);
+    if (refusal != null) {
+      return refuseAppend(connection, append, ErrorCode.QUOTA_EXCEEDED, refusal);
+    }
     sequencer.addAppend(connection, append);
     return Outcome.FINISHED;
   }
@@ -161,7 +173,7 @@ final class AppendAdmission {
     } else if (highestId.orElse(maxPriorId) > maxPriorId) {
       connection.sendResponse(createConditionRefusal(connection, group));
     } else {
-      sequencer.addAppend(connection, group);
+      return sequenceAppend(connection, group);
     }
     return Outcome.FINISHED;
   }

@@ -46,12 +46,16 @@ public final class AppendBudget {
           : logBytes < limit.logLimitBytes && limit.nodeBytes < limit.nodeLimitBytes;
     }
 
-    /** Bulk senders leave a quarter of each limit to the others. */
-    boolean hasBulkCapacity() {
+    /**
+     * Heavier senders leave a part of each limit to the lighter ones: an eighth for bulk traffic,
+     * and another for a principal that already holds much.
+     */
+    boolean hasCapacity(boolean isBulk, long principalBytes) {
+      int eighthCount = 8 - (isBulk ? 1 : 0) - (principalBytes > limit.logLimitBytes / 32 ? 1 : 0);
       return logBytes < RESERVE_THRESHOLD_BYTES
           ? hasCapacity()
-          : logBytes < limit.logLimitBytes / 4 * 3
-              && limit.nodeBytes < limit.nodeLimitBytes / 4 * 3;
+          : logBytes < limit.logLimitBytes / 8 * eighthCount
+              && limit.nodeBytes < limit.nodeLimitBytes / 8 * eighthCount;
     }
 
     /** Logs that stay below the threshold have an allowance that no large append can take. */

@@ -1,5 +1,6 @@
 package io.chainlog.replication.append;
 
+import io.chainlog.cluster.SenderRate;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -9,6 +10,7 @@ import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.Ticks;
 import io.chainlog.replication.chain.MemberRole;
 import io.chainlog.replication.metrics.AppendTimer;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
@@ -17,7 +19,7 @@ import java.util.function.Consumer;
  * head, across epochs, so clients resend nothing when a middle or tail member changes.
  *
  * <p>An append waits in {@code waiting} while the head cannot admit, and in its client's queue
- * while that client has a lookup in progress. Both keep a connection's order of arrival.
+ * while that client has a lookup in progress. Both keep each client's order of arrival.
  */
 public final class AppendPipeline {
   private final AppendServices services;
@@ -96,7 +98,7 @@ public final class AppendPipeline {
               null));
       return;
     }
-    boolean bulk = waiting.isBulk(connection, append.getEntryLength());
+    boolean bulk = waiting.isBulk(connection, append);
     boolean admitting =
         waiting.isEmpty() && (!bulk || sequencer.getBulkWindow().hasCapacity()) && canAdmit();
     if (admitting
@@ -108,7 +110,7 @@ public final class AppendPipeline {
     }
     long nowNanos = services.scheduler().getMonotonicNanos();
     if (!canHoldAppend(connection, append, bulk)
-        || (bulk && waiting.exceedsBulkDelay(connection, nowNanos))) {
+        || (bulk && waiting.exceedsBulkDelay(connection, append, nowNanos))) {
       services
           .refuser()
           .refuseAppend(
@@ -137,8 +139,9 @@ public final class AppendPipeline {
     if (heldAccount.hasSmallLogCapacity(append.getEntryLength())) {
       return true;
     }
-    boolean lowPriority = bulk || connection.getAppendLoad().isBulk(backlogBytes);
-    return lowPriority ? heldAccount.hasBulkCapacity() : heldAccount.hasCapacity();
+    return heldAccount.hasCapacity(
+        bulk || connection.getAppendLoad().isBulk(append, backlogBytes),
+        (long) waiting.getPrincipalBytes(append) + backlogBytes + append.getEntryLength());
   }
 
   private void releaseAppend(HeldAppend held) {
@@ -152,6 +155,11 @@ public final class AppendPipeline {
     waiting.removeAbandonedAppends(this::releaseAppend);
     clientQueues.removeAbandonedAppends(this::releaseAppend);
     sequencer.shrinkUnusedBuffer();
+    services.quotas().handleTick();
+  }
+
+  public List<SenderRate> getHeaviestSenders() {
+    return services.quotas().getHeaviestSenders();
   }
 
   /**

@@ -114,7 +114,7 @@ final class AppendSequencer {
     }
     System.arraycopy(
         append.getBuffer(), append.getEntryIndex(), openBuffer, openByteCount, entryLength);
-    if (connection.getAppendLoad().isBulk(entryLength)) {
+    if (connection.getAppendLoad().isBulk(append, entryLength)) {
       bulkWindow.addBytes(entryLength);
     }
     entries.addEntry(connection, append, openBuffer, openByteCount);

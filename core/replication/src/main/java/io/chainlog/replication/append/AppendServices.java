@@ -8,6 +8,7 @@ import io.chainlog.replication.RequestRefuser;
 import io.chainlog.replication.dedup.RequestIdExchange;
 import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.replication.metrics.NodeLatencies;
+import io.chainlog.replication.quota.QuotaEnforcer;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
 import java.util.function.BooleanSupplier;
@@ -23,6 +24,7 @@ public record AppendServices(
     ClusterClock clock,
     PeerHealthMonitor health,
     AppendBudget appendBudget,
+    QuotaEnforcer quotas,
     NodeLatencies latencies,
     RequestIdExchange requestIds,
     BooleanSupplier majorityContact,

@@ -1,6 +1,7 @@
 package io.chainlog.replication.append;
 
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.replication.AppendLoad;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
 import java.util.Arrays;
@@ -27,6 +28,7 @@ final class UncommittedEntries {
 
   private static final class Slot {
     @Nullable ClientConnection connection;
+    AppendLoad.@Nullable ClientLoad load;
     int correlationId;
     long requestId;
 
@@ -75,8 +77,8 @@ final class UncommittedEntries {
     slot.buffer = buffer;
     slot.entryIndex = entryIndex;
     slot.entryLength = append.getEntryLength();
-    slot.bulk = connection.getAppendLoad().isBulk(slot.entryLength);
-    connection.getAppendLoad().addBytes(slot.entryLength);
+    slot.bulk = connection.getAppendLoad().isBulk(append, slot.entryLength);
+    slot.load = connection.getAppendLoad().addBytes(append, slot.entryLength);
     linkSlot(endOffset++);
   }
 
@@ -140,12 +142,13 @@ final class UncommittedEntries {
     for (; firstOffset < commitOffset; firstOffset++) {
       Slot slot = getSlot(firstOffset);
       ClientConnection connection = Objects.requireNonNull(slot.connection);
-      connection.getAppendLoad().addBytes(-slot.entryLength);
+      Objects.requireNonNull(slot.load).releaseBytes(slot.entryLength);
       if (!slot.continuesGroup) {
         connection.sendAcknowledgement(slot.correlationId, slot.requestId, firstOffset);
       }
       byteCount += slot.entryLength;
       slot.connection = null;
+      slot.load = null;
       slot.buffer = NO_BUFFER;
     }
     shrinkRing(MAX_RETAINED_CAPACITY);
@@ -165,7 +168,7 @@ final class UncommittedEntries {
     for (long offset = firstOffset; offset < endOffset; offset++) {
       Slot slot = getSlot(offset);
       ClientConnection connection = Objects.requireNonNull(slot.connection);
-      connection.getAppendLoad().addBytes(-slot.entryLength);
+      Objects.requireNonNull(slot.load).releaseBytes(slot.entryLength);
       if (!slot.continuesGroup) {
         visitor.visitEntry(
             connection, slot.correlationId, EntryFormat.getClientId(slot.buffer, slot.entryIndex));

@@ -31,6 +31,8 @@ final class GatewayLinks {
             ErrorCode.INVALID_ARGUMENT,
             "streamIndex=" + selection.streamIndex() + " is neither open nor the next one");
       }
+    } else if (request instanceof Request.DeclareSender declaration) {
+      streams.setRelayedPrincipal(declaration.credentialId());
     } else {
       links.add(connection);
       connection.sendResponse(

@@ -3,6 +3,7 @@ package io.chainlog.replication.node;
 import io.chainlog.cluster.ChainActivity;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
@@ -378,7 +379,10 @@ final class Replica {
         log.isRebuilt(),
         log.getEndPosition(),
         log.hasSuspectFiles(),
-        copier.listComparedHolders());
+        copier.listComparedHolders(),
+        appends == null || node.getTable().getClusterVersion() < ClusterVersion.RELEASE_1_2
+            ? List.of()
+            : appends.getHeaviestSenders());
   }
 
   /** The head's retention counts only its own entries, and it may have no space for older ones. */

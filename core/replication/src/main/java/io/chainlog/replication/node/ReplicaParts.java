@@ -18,6 +18,7 @@ import io.chainlog.replication.copy.CopySource;
 import io.chainlog.replication.copy.RangeCopier;
 import io.chainlog.replication.copy.TrimBoundaryCopier;
 import io.chainlog.replication.dedup.RequestIdExchange;
+import io.chainlog.replication.quota.QuotaEnforcer;
 import io.chainlog.replication.read.ReadService;
 import io.chainlog.replication.read.ReadServices;
 import io.chainlog.storage.LogStore;
@@ -157,6 +158,7 @@ final class ReplicaParts {
             node.getClock(),
             node.getHealth(),
             node.getAppendBudget(),
+            new QuotaEnforcer(node.getTable(), log.getLogId(), node::getNowNanos),
             node.getLatencies(),
             requestIds,
             node::hasMajorityContact,

@@ -56,7 +56,8 @@ final class RequestRouter {
   void handleAppend(ClientConnection connection, AppendView append) {
     Replica replica = replicaFinder.apply(append.getLogId());
     if (replica != null) {
-      replica.handleAppend(connection.getAppendSender(), append);
+      replica.handleAppend(
+          connection.getAppendSender(), append.setCredentialId(connection.getAppendPrincipal()));
     } else {
       int correlationId =
           AppendRefusals.deferRefusal(connection, append, DroppedAppends.Stage.ARRIVAL);

@@ -3,12 +3,16 @@ package io.chainlog.replication.append;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.replication.AppendLoad;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.RecordingConnection;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 final class AdmissionQueueTest {
+  private static final AppendView APPEND = createAppend("", "a", 0, 0);
+
   private final AdmissionQueue queue = new AdmissionQueue();
 
   @Test
@@ -25,7 +29,7 @@ final class AdmissionQueueTest {
   @Test
   void servesSparseConnectionBeforeAnEarlierBacklog() {
     RecordingConnection heavy = addAppends(1000, 1000);
-    heavy.getAppendLoad().addBytes(1 << 20);
+    heavy.getAppendLoad().addBytes(APPEND, 1 << 20);
     RecordingConnection light = addAppends(1, 1000);
 
     assertThat(queue.pollAppend(false).connection).isSameAs(light);
@@ -39,7 +43,7 @@ final class AdmissionQueueTest {
   @Test
   void servesOlderBacklogBeforeSparseConnectionWhileTheBulkWindowHasCapacity() {
     RecordingConnection device = addAppends(2, 1000, 0);
-    device.getAppendLoad().addBytes(8000);
+    device.getAppendLoad().addBytes(APPEND, 8000);
     RecordingConnection light = addAppends(1, 1000, 1);
 
     assertThat(queue.pollAppend(true).connection).isSameAs(device);
@@ -65,23 +69,59 @@ final class AdmissionQueueTest {
     RecordingConnection heavy = addAppends(10, 1000);
     long lateNanos = AdmissionQueue.MAX_BULK_DELAY_NANOS + 1;
 
-    assertThat(queue.isBulk(heavy, 1)).isTrue();
-    assertThat(queue.exceedsBulkDelay(heavy, lateNanos - 1)).isFalse();
-    assertThat(queue.exceedsBulkDelay(heavy, lateNanos)).isTrue();
-    assertThat(queue.exceedsBulkDelay(new RecordingConnection(), lateNanos)).isFalse();
+    assertThat(queue.isBulk(heavy, APPEND)).isTrue();
+    assertThat(queue.exceedsBulkDelay(heavy, APPEND, lateNanos - 1)).isFalse();
+    assertThat(queue.exceedsBulkDelay(heavy, APPEND, lateNanos)).isTrue();
+    assertThat(queue.exceedsBulkDelay(new RecordingConnection(), APPEND, lateNanos)).isFalse();
   }
 
   @Test
   void servesABackloggedDeviceAgainWhenItsAppendsHaveCommitted() {
     RecordingConnection device = addAppends(20, 1000);
-    device.getAppendLoad().addBytes(8000);
+    AppendLoad.ClientLoad load = device.getAppendLoad().addBytes(APPEND, 8000);
     queue.promoteSparseFlows();
     assertThat(queue.pollAppend(false)).isNull();
 
-    device.getAppendLoad().addBytes(-8000);
+    load.releaseBytes(8000);
     queue.promoteSparseFlows();
 
     assertThat(queue.pollAppend(false).connection).isSameAs(device);
+  }
+
+  @Test
+  void servesADeviceBeforeTheBacklogOfAnotherOnTheSameConnection() {
+    RecordingConnection relay = addAppends(1000, 1000);
+    relay.getAppendLoad().addBytes(APPEND, 1 << 20);
+    AppendView light = createAppend("", "light", 0, 1000);
+
+    assertThat(queue.isBulk(relay, light)).isFalse();
+    queue.addAppend(new HeldAppend(relay, light), 0);
+    assertThat(queue.pollAppend(false).append.getClientId()).isEqualTo("light");
+  }
+
+  @Test
+  void givesACredentialNoMoreForFurtherClientIds() {
+    var relay = new RecordingConnection();
+    for (int requestId = 0; requestId < 400; requestId++) {
+      queue.addAppend(
+          new HeldAppend(relay, createAppend("many", "id-" + requestId % 20, requestId, 10_000)),
+          0);
+      queue.addAppend(new HeldAppend(relay, createAppend("one", "id-00", requestId, 10_000)), 0);
+    }
+
+    int oneCount = 0;
+    for (int index = 0; index < 400; index++) {
+      oneCount += queue.pollAppend(true).append.getSender().credentialId().equals("one") ? 1 : 0;
+    }
+    assertThat(oneCount).isBetween(195, 205);
+  }
+
+  private static AppendView createAppend(
+      String credentialId, String clientId, long requestId, int payloadBytes) {
+    byte[] entry =
+        EntryFormat.encodeEntry(
+            clientId.getBytes(StandardCharsets.UTF_8), requestId, new byte[payloadBytes]);
+    return new AppendView().wrapEntry(1, 0, -1, entry, 0).setCredentialId(credentialId);
   }
 
   private RecordingConnection addAppends(int appendCount, int payloadBytes) {
@@ -91,9 +131,8 @@ final class AdmissionQueueTest {
   private RecordingConnection addAppends(int appendCount, int payloadBytes, long arrivalNanos) {
     var connection = new RecordingConnection();
     for (int requestId = 0; requestId < appendCount; requestId++) {
-      byte[] entry = EntryFormat.encodeEntry(new byte[] {'a'}, requestId, new byte[payloadBytes]);
       queue.addAppend(
-          new HeldAppend(connection, new AppendView().wrapEntry(1, 0, -1, entry, 0)), arrivalNanos);
+          new HeldAppend(connection, createAppend("", "a", requestId, payloadBytes)), arrivalNanos);
     }
     return connection;
   }

@@ -129,6 +129,7 @@ public final class SyntheticNode {
         false,
         position,
         false,
+        List.of(),
         List.of());
   }
 

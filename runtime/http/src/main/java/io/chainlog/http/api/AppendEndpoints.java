@@ -6,6 +6,7 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
+import io.chainlog.client.RelayedSender;
 import io.chainlog.http.server.HttpError;
 import io.chainlog.http.server.HttpExchange;
 import io.chainlog.http.server.Json;
@@ -15,6 +16,8 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Header;
 import io.chainlog.transport.security.Permissions;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
@@ -31,6 +34,9 @@ public final class AppendEndpoints {
   private static final int RESULT_BYTES = 200;
 
   private static final int MAX_REPEATED_KEY_BYTES = 4 << 20;
+
+  /** Shorter than the timeouts of common HTTP clients. */
+  private static final int MAX_THROTTLE_MS = 2000;
 
   private final ClientGateway gateway;
 
@@ -58,7 +64,8 @@ public final class AppendEndpoints {
   }
 
   private void appendEntry(HttpExchange exchange) {
-    ChainlogClient client = authorizeClient(exchange);
+    var sender = new RelayedSender(exchange.getCredentialId());
+    ChainlogClient client = authorizeClient(exchange).withSender(sender);
     Destination destination = findDestination(exchange.getParameters());
     if (destination == null) {
       throw HttpError.createInvalidArgument("parameter 'log' or 'key' is required");
@@ -78,8 +85,14 @@ public final class AppendEndpoints {
         TopicRetries.runAppends(() -> client.append(entry).thenApply(List::of))
             .thenApply(List::getFirst),
         result ->
-            exchange.sendJson(
-                toHttpStatus(result), json -> writeResult(json, client.getClientId(), result)));
+            sendThrottledResponse(
+                exchange,
+                sender,
+                toHttpStatus(result),
+                HttpExchange.JSON_TYPE,
+                Json.writeLine(
+                    exchange.allocateBuffer(),
+                    json -> writeResult(json, client.getClientId(), result))));
   }
 
   private static NewEntry addProducerTimestamp(NewEntry entry, Parameters parameters) {
@@ -90,7 +103,8 @@ public final class AppendEndpoints {
   }
 
   private void appendBatch(HttpExchange exchange) {
-    ChainlogClient client = authorizeClient(exchange);
+    var sender = new RelayedSender(exchange.getCredentialId());
+    ChainlogClient client = authorizeClient(exchange).withSender(sender);
     Parameters parameters = exchange.getParameters();
     List<NewEntry> entries =
         BatchParser.parseBatch(
@@ -109,7 +123,7 @@ public final class AppendEndpoints {
                     : CompletableFuture.completedFuture(entries)
                         .thenComposeAsync(
                             batch -> submitEntries(client, batch), client.getEventLoop())),
-        results -> sendResults(exchange, client.getClientId(), results));
+        results -> sendResults(exchange, sender, client.getClientId(), results));
   }
 
   /** Each entry stores the key of the URL. A batch above the client's buffer would never pass. */
@@ -160,7 +174,7 @@ public final class AppendEndpoints {
   }
 
   private static void sendResults(
-      HttpExchange exchange, String clientId, List<AppendResult> results) {
+      HttpExchange exchange, RelayedSender sender, String clientId, List<AppendResult> results) {
     ByteBuf content = exchange.allocateBuffer();
     for (AppendResult result : results) {
       Json.writeLine(content, json -> writeResult(json, clientId, result));
@@ -174,8 +188,28 @@ public final class AppendEndpoints {
                     .thenComparing(AppendEndpoints::toHttpStatus))
             .map(AppendEndpoints::toHttpStatus)
             .orElse(HttpResponseStatus.OK);
-    exchange.sendResponse(
-        HttpExchange.createResponse(status, HttpExchange.JSON_LINES_TYPE, content));
+    sendThrottledResponse(exchange, sender, status, HttpExchange.JSON_LINES_TYPE, content);
+  }
+
+  /** A caller above a quota gets its success late, which slows it, and a refusal at once. */
+  private static void sendThrottledResponse(
+      HttpExchange exchange,
+      RelayedSender sender,
+      HttpResponseStatus status,
+      String contentType,
+      ByteBuf content) {
+    FullHttpResponse response = HttpExchange.createResponse(status, contentType, content);
+    int throttleMs = sender.getThrottleMs();
+    if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)) {
+      response
+          .headers()
+          .set(HttpHeaderNames.RETRY_AFTER, Math.max(1, Math.ceilDiv(throttleMs, 1000)));
+    }
+    if (throttleMs > 0 && status.equals(HttpResponseStatus.OK)) {
+      exchange.sendDelayedResponse(response, Math.min(throttleMs, MAX_THROTTLE_MS));
+    } else {
+      exchange.sendResponse(response);
+    }
   }
 
   private static boolean hasOwnFailure(AppendResult result) {

@@ -22,7 +22,10 @@ import java.util.stream.IntStream;
 
 /** Appends a batch as one group: all entries at consecutive offsets of one log, or none. */
 final class AtomicBatch {
-  /** These depend only on the group and the log, so no earlier attempt can have stored it. */
+  /**
+   * No earlier attempt can have stored the group. These depend only on it and the log, except for a
+   * quota, which the client reports only without such an attempt.
+   */
   private static final Set<ErrorCode> REFUSAL_CODES =
       EnumSet.of(
           ErrorCode.REQUEST_ID_REUSED,
@@ -31,6 +34,7 @@ final class AtomicBatch {
           ErrorCode.PAYLOAD_TOO_LARGE,
           ErrorCode.INVALID_ARGUMENT,
           ErrorCode.UNSUPPORTED_VERSION,
+          ErrorCode.QUOTA_EXCEEDED,
           ErrorCode.UNKNOWN_LOG);
 
   private AtomicBatch() {}

@@ -417,7 +417,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     var _ = channel.close();
   }
 
-  private void releaseBody() {
+  void releaseBody() {
     releaseInput();
     if (reservation != null) {
       reservation.releaseBytes();

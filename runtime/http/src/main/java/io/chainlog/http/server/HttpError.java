@@ -35,7 +35,7 @@ public final class HttpError extends RuntimeException {
     return code == ErrorCode.UNAUTHENTICATED ? ErrorCode.UNAVAILABLE : code;
   }
 
-  /** Returns the status of a refusal. All that may succeed later share 503. */
+  /** Returns the status of a refusal. All but a quota that may succeed later share 503. */
   public static HttpResponseStatus toHttpStatus(ErrorCode code) {
     return switch (code) {
       case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
@@ -46,6 +46,7 @@ public final class HttpError extends RuntimeException {
       case REQUEST_EXPIRED, REQUEST_UNDECIDABLE, OFFSET_TRIMMED, OFFSET_LOST ->
           HttpResponseStatus.GONE;
       case OFFSET_OUT_OF_RANGE -> HttpResponseStatus.REQUESTED_RANGE_NOT_SATISFIABLE;
+      case QUOTA_EXCEEDED -> HttpResponseStatus.TOO_MANY_REQUESTS;
       case ARCHIVE_CORRUPT -> HttpResponseStatus.BAD_GATEWAY;
       default ->
           code.isRetryable()

@@ -2,6 +2,7 @@ package io.chainlog.http.server;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.transport.security.Credential;
 import io.chainlog.transport.security.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -51,12 +52,21 @@ public final class HttpExchange {
 
   /** Verifies the credential now, so that a long response can notice a revocation. */
   public Permissions authenticateCaller() {
-    return match.authenticator().get();
+    return match.authenticator().get().permissions();
   }
 
   /** Returns the permissions that the credential had when the request began. */
   public Permissions getPermissions() {
-    return Objects.requireNonNull(match.permissions(), "the route is public");
+    return getCredential().permissions();
+  }
+
+  /** Returns an empty string without security. */
+  public String getCredentialId() {
+    return getCredential().id();
+  }
+
+  private Credential getCredential() {
+    return Objects.requireNonNull(match.credential(), "the route is public");
   }
 
   public ByteBuf allocateBuffer() {
@@ -69,6 +79,16 @@ public final class HttpExchange {
 
   public void sendResponse(FullHttpResponse response) {
     connection.sendResponse(response);
+  }
+
+  /** Frees the request's memory for other callers at once. Must run on the connection's thread. */
+  public void sendDelayedResponse(FullHttpResponse response, int delayMs) {
+    connection.releaseBody();
+    var _ =
+        connection
+            .getChannel()
+            .eventLoop()
+            .schedule(() -> sendResponse(response), delayMs, TimeUnit.MILLISECONDS);
   }
 
   /** Runs {@code responder} on the connection's thread, or sends the future's failure. */

@@ -2,7 +2,7 @@ package io.chainlog.http.server;
 
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.security.AuthenticationException;
-import io.chainlog.transport.security.Permissions;
+import io.chainlog.transport.security.Credential;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -29,12 +29,12 @@ final class Router {
   private final List<Route> routes;
   private final SecurityContext security;
 
-  /** {@code permissions} is null on a public route. */
+  /** {@code credential} is null on a public route. */
   record Match(
       Route route,
       Parameters parameters,
-      @Nullable Permissions permissions,
-      Supplier<Permissions> authenticator) {}
+      @Nullable Credential credential,
+      Supplier<Credential> authenticator) {}
 
   Router(List<Route> routes, SecurityContext security) {
     this.routes = List.copyOf(routes);
@@ -80,7 +80,7 @@ final class Router {
       checkNotFromWebPage(request);
     }
     String token = parseToken(request);
-    Supplier<Permissions> authenticator = () -> authenticateCaller(token);
+    Supplier<Credential> authenticator = () -> authenticateCaller(token);
     return new Match(
         route,
         parameters,
@@ -111,9 +111,9 @@ final class Router {
         : "";
   }
 
-  private Permissions authenticateCaller(String token) {
+  private Credential authenticateCaller(String token) {
     try {
-      return security.authenticateClient(token).permissions();
+      return security.authenticateClient(token);
     } catch (AuthenticationException exception) {
       throw new HttpError(exception.getErrorCode(), String.valueOf(exception.getMessage()));
     }

@@ -9,6 +9,7 @@ import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.cluster.QuotaTable;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.KeyHash;
 import io.chainlog.transport.HostPort;
@@ -45,6 +46,7 @@ public final class ClusterView {
   private final String localNodeId;
   private final boolean isCurrent;
   private final int clusterVersion;
+  private final QuotaTable quotas;
   private final boolean hasHadLog;
   private final Map<String, TopicDescriptor> topics = new TreeMap<>();
   private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
@@ -86,7 +88,8 @@ public final class ClusterView {
       List<GatewayDescriptor> gateways,
       LocalReplicas localReplicas,
       boolean hasHadLog,
-      int clusterVersion) {}
+      int clusterVersion,
+      QuotaTable quotas) {}
 
   /** {@code isCurrent} says whether the local node has contact with the controllers. */
   public ClusterView(long clusterId, String localNodeId, boolean isCurrent, Table table) {
@@ -96,6 +99,7 @@ public final class ClusterView {
     localReplicas = table.localReplicas();
     hasHadLog = table.hasHadLog();
     clusterVersion = table.clusterVersion();
+    quotas = table.quotas();
     // Tools contact every listed broker, so a failed node must disappear with its memberships.
     var nodeIds = new TreeSet<>(Set.of(localNodeId));
     for (TopicDescriptor topic : table.topics()) {
@@ -329,5 +333,9 @@ public final class ClusterView {
       id++;
     }
     return id;
+  }
+
+  public QuotaTable getQuotas() {
+    return quotas;
   }
 }

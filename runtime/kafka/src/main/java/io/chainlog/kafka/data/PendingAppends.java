@@ -131,6 +131,9 @@ final class PendingAppends {
 
   private static boolean isUnanswered(@Nullable Throwable failure) {
     ErrorCode code = failure == null ? null : ChainlogException.findErrorCode(failure);
-    return code != null && code.isRetryable() && code != ErrorCode.PREDECESSOR_MISSING;
+    return code != null
+        && code.isRetryable()
+        && code != ErrorCode.PREDECESSOR_MISSING
+        && code != ErrorCode.QUOTA_EXCEEDED;
   }
 }

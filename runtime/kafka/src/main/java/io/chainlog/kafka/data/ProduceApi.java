@@ -138,7 +138,8 @@ public final class ProduceApi {
                     .sum());
     return topics.thenApply(
         results -> {
-          var response = new ProduceResponseData();
+          var response =
+              new ProduceResponseData().setThrottleTimeMs(exchange.getSender().getThrottleMs());
           response.responses().addAll(results);
           return response;
         });
@@ -235,6 +236,7 @@ public final class ProduceApi {
     }
     TopicDescriptor topic = exchange.getView().checkPartition(log);
     exchange.checkFirstMention(log);
+    exchange.checkQuotas(log.topic());
     ProducedBatch batch = parseBatch(exchange, records);
     var key =
         new StreamKey(
@@ -267,14 +269,15 @@ public final class ProduceApi {
           return convertBatch(batch, stream, keyChecker);
         };
     if (!header.hasProducerId()) {
-      return appendWithoutSequence(exchange.getChannel(), key, stream, converter.get());
+      return appendWithoutSequence(exchange, key, stream, converter.get());
     }
     var fields =
         new ProducerStream.BatchHeader(
             header.producerEpoch(),
             header.baseSequence(),
             header.baseTimestamp(),
-            header.maxTimestamp());
+            header.maxTimestamp(),
+            exchange.getSender());
     return stream
         .getOrder()
         .submitBatch(header, isOldest -> stream.convertAndAppend(fields, converter, isOldest));
@@ -308,7 +311,7 @@ public final class ProduceApi {
                       StreamKey targetKey = key.withPartition(partition);
                       ProducerStream stream = getStream(exchange, topic, targetKey);
                       return appendWithoutSequence(
-                          exchange.getChannel(),
+                          exchange,
                           targetKey,
                           stream,
                           stream.copyEntries(
@@ -328,12 +331,12 @@ public final class ProduceApi {
 
   /** A failure leaves a gap in the sequences that the gateway chose, so it starts a new stream. */
   private CompletableFuture<Long> appendWithoutSequence(
-      Channel channel, StreamKey key, ProducerStream stream, byte[] entries) {
+      KafkaExchange exchange, StreamKey key, ProducerStream stream, byte[] entries) {
     return stream
-        .appendWithNextSequence(entries)
+        .appendWithNextSequence(entries, exchange.getSender())
         .exceptionallyComposeAsync(
             failure -> {
-              getStreams(channel).remove(key, stream);
+              getStreams(exchange.getChannel()).remove(key, stream);
               return CompletableFuture.failedFuture(failure);
             },
             cluster.loop());

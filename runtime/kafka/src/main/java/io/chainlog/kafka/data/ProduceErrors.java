@@ -23,7 +23,7 @@ final class ProduceErrors {
   private static Errors convertCode(ErrorCode code) {
     return switch (code) {
       // After OUT_OF_ORDER_SEQUENCE_NUMBER, a client would renumber batches of unknown outcome.
-      case PREDECESSOR_MISSING -> Errors.NOT_ENOUGH_REPLICAS;
+      case PREDECESSOR_MISSING, QUOTA_EXCEEDED -> Errors.NOT_ENOUGH_REPLICAS;
       case PAYLOAD_TOO_LARGE -> Errors.MESSAGE_TOO_LARGE;
       // The batch was stored and trimmed. Clients treat this code as success without an offset.
       case REQUEST_EXPIRED -> Errors.DUPLICATE_SEQUENCE_NUMBER;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
+import io.chainlog.client.RelayedSender;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.EntryFormat;
@@ -31,8 +32,16 @@ final class ProducerStream {
    */
   private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
-  /** The fields of a batch's header, which unlike it do not retain the request's frame. */
-  record BatchHeader(short epoch, int sequence, long firstTimestampMs, long maxTimestampMs) {}
+  /**
+   * A batch's sender and the fields of its header, which unlike it do not retain the request's
+   * frame.
+   */
+  record BatchHeader(
+      short epoch,
+      int sequence,
+      long firstTimestampMs,
+      long maxTimestampMs,
+      RelayedSender sender) {}
 
   private final ClusterAccess cluster;
   private final PendingAppends pendingAppends;
@@ -94,10 +103,14 @@ final class ProducerStream {
   }
 
   /** Appends the batch of a producer that has neither sequences nor epochs. */
-  CompletableFuture<Long> appendWithNextSequence(byte[] entries) {
+  CompletableFuture<Long> appendWithNextSequence(byte[] entries, RelayedSender sender) {
     var header =
         new BatchHeader(
-            (short) 0, nextSequence, EntryExtension.NO_TIMESTAMP, EntryExtension.NO_TIMESTAMP);
+            (short) 0,
+            nextSequence,
+            EntryExtension.NO_TIMESTAMP,
+            EntryExtension.NO_TIMESTAMP,
+            sender);
     nextSequence =
         (nextSequence + (int) EntryGroups.streamEntryIndexes(entries).count()) & Integer.MAX_VALUE;
     return appendBatch(header, entries, /* isOldest= */ false);
@@ -157,7 +170,7 @@ final class ProducerStream {
                               previousId,
                               Math.min(maxPriorId, epochEndId),
                               entries,
-                              header.maxTimestampMs(),
+                              header,
                               previousResult));
             });
     return pendingAppends.trackBatch(log, entries, lastResult);
@@ -168,11 +181,15 @@ final class ProducerStream {
       long previousId,
       long maxPriorId,
       byte[] entries,
-      long maxTimestampMs,
+      BatchHeader header,
       CompletableFuture<Long> previousResult) {
     EntryGroups.assignRequestIds(entries, requestId);
     Supplier<CompletableFuture<Long>> attempt =
-        () -> cluster.getClient().appendGroup(log, previousId, maxPriorId, entries);
+        () ->
+            cluster
+                .getClient()
+                .withSender(header.sender())
+                .appendGroup(log, previousId, maxPriorId, entries);
     return attempt
         .get()
         // After a failover, this batch may have reached the new head before the previous one.
@@ -185,7 +202,7 @@ final class ProducerStream {
                         .thenCompose(_ -> attempt.get()))
         .thenApplyAsync(
             offset -> {
-              guard.recordAcknowledgement(requestId, entries, maxTimestampMs);
+              guard.recordAcknowledgement(requestId, entries, header.maxTimestampMs());
               confirmationNanos = System.nanoTime();
               highestRequestId =
                   requireNonNull(highestRequestId)

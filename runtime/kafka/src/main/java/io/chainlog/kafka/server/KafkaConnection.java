@@ -64,6 +64,9 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   private final ProduceScheduler.Account produceAccount;
   private final long connectNanos = System.nanoTime();
 
+  /** No Produce request starts before this time, because not every client obeys its throttle. */
+  private long throttleEndNanos = connectNanos;
+
   /** Whether a whole frame waits for earlier requests, for memory or for the cluster view. */
   private boolean hasWaitingFrame;
 
@@ -285,13 +288,18 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   /** Returns the view with which the next request can start, or null if it must wait. */
   private @Nullable ClusterView prepareRequest(ByteBuf input, int frameBytes, boolean isProduce) {
     int maxUnfinishedCount = isProduce && wasLastRequestProduce ? MAX_CONCURRENT_PRODUCE_COUNT : 1;
-    if (isResumeRegistered || responses.getUnfinishedCount() >= maxUnfinishedCount) {
+    if (isResumeRegistered
+        || responses.getUnfinishedCount() >= maxUnfinishedCount
+        || !produceAccount.allowsOverlap()) {
       return null;
     }
     CompletableFuture<ClusterView> view = shared.cluster().getView();
     Principal principal = authenticator.getPrincipal();
+    long throttleNanos = throttleEndNanos - System.nanoTime();
     if (!view.isDone()) {
       var _ = view.whenCompleteAsync((_, _) -> endWait(), channel.eventLoop());
+    } else if (isProduce && throttleNanos > 0) {
+      var _ = channel.eventLoop().schedule(this::endWait, throttleNanos, TimeUnit.NANOSECONDS);
     } else if (!isProduce
         || principal == null
         || produceAccount.requestTurn(
@@ -300,6 +308,13 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     }
     isResumeRegistered = true;
     return null;
+  }
+
+  private void extendThrottle(int throttleMs) {
+    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(throttleMs);
+    if (endNanos - throttleEndNanos > 0) {
+      throttleEndNanos = endNanos;
+    }
   }
 
   private void endWait() {
@@ -367,8 +382,15 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
           case ApiMessage body -> shared.apis().handleRequest(exchange, body);
         };
     if (apiKey == ApiKeys.PRODUCE.id) {
-      Runnable release = produceAccount.recordRequest(exchange.getEntryBytes());
-      var _ = response.whenCompleteAsync((_, _) -> release.run(), channel.eventLoop());
+      Runnable release =
+          produceAccount.recordRequest(exchange.getEntryBytes(), exchange.hasQuota());
+      var _ =
+          response.whenCompleteAsync(
+              (_, _) -> {
+                release.run();
+                extendThrottle(exchange.getSender().getThrottleMs());
+              },
+              channel.eventLoop());
     }
     responses.addResponse(exchange, request, response);
   }

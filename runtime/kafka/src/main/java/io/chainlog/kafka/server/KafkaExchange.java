@@ -3,6 +3,8 @@ package io.chainlog.kafka.server;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.client.LogName;
+import io.chainlog.client.RelayedSender;
+import io.chainlog.cluster.Sender;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.netty.channel.Channel;
@@ -34,6 +36,8 @@ public final class KafkaExchange {
   private @Nullable MemoryGate gate;
   private long heldBytes;
   private long entryBytes;
+  private boolean hasQuota;
+  private final RelayedSender sender;
   private final Set<LogName> namedLogs = ConcurrentHashMap.newKeySet();
   private final Set<LogName> ledLogs = new HashSet<>();
   private final long startNanos = System.nanoTime();
@@ -48,6 +52,7 @@ public final class KafkaExchange {
     this.channel = channel;
     this.header = header;
     this.principal = principal;
+    sender = new RelayedSender(principal == null ? "" : principal.credential().id());
     this.view = view;
   }
 
@@ -127,6 +132,22 @@ public final class KafkaExchange {
 
   long getEntryBytes() {
     return entryBytes;
+  }
+
+  /** Returns the caller as the heads see it, with the delay that its quotas ask for. */
+  public RelayedSender getSender() {
+    return sender;
+  }
+
+  /** Notes whether a quota applies to this request's appends to {@code topic}. */
+  public void checkQuotas(String topic) {
+    hasQuota |=
+        view.getQuotas()
+            .hasQuota(new Sender(sender.getCredentialId(), getPrincipal().userName()), topic);
+  }
+
+  boolean hasQuota() {
+    return hasQuota;
   }
 
   public ClientProfile getProfile() {

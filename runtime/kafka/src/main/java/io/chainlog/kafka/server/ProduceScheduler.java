@@ -18,6 +18,9 @@ public final class ProduceScheduler {
   /** The assumed size of a connection's first request that is not light: a common batch limit. */
   private static final int DEFAULT_REQUEST_BYTES = 1 << 20;
 
+  /** A head takes this much from a sender that has yet to learn of its throttle. */
+  private static final int MAX_OVERLAP_BYTES_WITH_QUOTA = 128 << 10;
+
   private final Executor loop;
   private final MemoryGate memory;
   private final ToLongFunction<ProduceRequestData> sizeEstimator;
@@ -74,6 +77,7 @@ public final class ProduceScheduler {
     private long lastRequestBytes = DEFAULT_REQUEST_BYTES;
     private boolean hasTurn;
     private boolean isLight;
+    private boolean hasQuota;
 
     private Account(Runnable resumption) {
       this.resumption = resumption;
@@ -102,8 +106,14 @@ public final class ProduceScheduler {
       return isLight;
     }
 
+    /** Returns whether another request may start before the unfinished ones have ended. */
+    boolean allowsOverlap() {
+      return !hasQuota || unfinishedBytes < MAX_OVERLAP_BYTES_WITH_QUOTA;
+    }
+
     /** Records the size of the request that has started, and returns the action for its end. */
-    Runnable recordRequest(long byteCount) {
+    Runnable recordRequest(long byteCount, boolean requestHasQuota) {
+      hasQuota = requestHasQuota || (hasQuota && unfinishedBytes > 0);
       long lightBytes = isLight ? byteCount : 0;
       isLight = false;
       lastRequestBytes = byteCount;

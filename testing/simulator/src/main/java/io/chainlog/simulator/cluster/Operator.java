@@ -285,6 +285,10 @@ public final class Operator {
   }
 
   private void revertMaintenance(ClusterStatus received) {
+    received
+        .quotas()
+        .forEach(
+            quota -> sendRequest(new AdminRequest.SetQuota(quota.subject(), quota.pattern(), 0)));
     if (received.copyLimitBytesPerSecond() != 0) {
       sendRequest(new AdminRequest.SetCopyLimit(0));
     }

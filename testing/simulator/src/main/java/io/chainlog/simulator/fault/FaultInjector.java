@@ -1,6 +1,7 @@
 package io.chainlog.simulator.fault;
 
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.Quota;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.simulator.cluster.NodeProcess;
 import io.chainlog.simulator.cluster.Operator;
@@ -232,6 +233,15 @@ public final class FaultInjector {
               () -> operator.sendRequest(new AdminRequest.DrainNode(node.getName(), false)),
               () -> operator.sendRequest(new AdminRequest.UndrainNode(node.getName())));
       case REBALANCE -> operator.sendRequest(new AdminRequest.Rebalance(false));
+      case QUOTA -> {
+        Quota.Subject subject =
+            random.nextBoolean() ? Quota.Subject.TOPIC : Quota.Subject.CLIENT_ID;
+        timeline.injectTemporarily(
+            () ->
+                operator.sendRequest(
+                    new AdminRequest.SetQuota(subject, "*", random.nextInt(1000, 20_000))),
+            () -> operator.sendRequest(new AdminRequest.SetQuota(subject, "*", 0)));
+      }
       case COPY_LIMIT ->
           timeline.injectTemporarily(
               () -> operator.sendRequest(new AdminRequest.SetCopyLimit(random.nextInt(1, 20_000))),

@@ -51,5 +51,6 @@ enum FaultKind {
   COPIED_DIRECTORY,
   DRAIN,
   REBALANCE,
-  COPY_LIMIT
+  COPY_LIMIT,
+  QUOTA
 }

@@ -171,4 +171,16 @@ public final class KafkaLoad implements AutoCloseable {
       }
     }
   }
+
+  /** Returns a metric of the whole producer. */
+  public static double readMetric(KafkaProducer<?, ?> producer, String name) {
+    return producer.metrics().entrySet().stream()
+        .filter(
+            metric ->
+                metric.getKey().name().equals(name)
+                    && metric.getKey().group().equals("producer-metrics"))
+        .mapToDouble(metric -> (double) metric.getValue().metricValue())
+        .findAny()
+        .orElseThrow();
+  }
 }

@@ -13,6 +13,7 @@ import io.chainlog.cluster.admin.GatewayStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
 import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.cluster.admin.SenderStatus;
 import io.chainlog.cluster.admin.SiteStatus;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -39,6 +40,10 @@ final class StatusText {
     lines.addAll(List.of("", describeVersion(status.clusterVersion())));
     lines.add("");
     lines.addAll(formatLogs(status.logs()));
+    if (!status.heaviestSenders().isEmpty()) {
+      lines.add("");
+      lines.addAll(formatSenders(status.heaviestSenders()));
+    }
     status.warnings().forEach(warning -> lines.addAll(List.of("", "Warning: " + warning)));
     var logsByDiagnosis = new LinkedHashMap<String, List<LogStatus>>();
     for (LogStatus log : status.logs()) {
@@ -208,6 +213,19 @@ final class StatusText {
           log.appendsPerSecond(),
           isSizeUnknown(log) ? "unknown" : formatBytes(log.storedBytes()),
           log.members().stream().map(StatusText::formatMember).collect(joining(" > ")));
+    }
+    return table.formatLines();
+  }
+
+  private static List<String> formatSenders(List<SenderStatus> senders) {
+    var table = new TextTable("HEAVY SENDER", "CREDENTIAL", "LOG", "RATE", "THROTTLED");
+    for (SenderStatus sender : senders) {
+      table.addRow(
+          sender.clientId(),
+          sender.credentialId().isEmpty() ? "none" : sender.credentialId(),
+          sender.topic() + "/" + sender.log(),
+          formatBytes(sender.bytesPerSecond()) + "/s",
+          sender.throttled() ? "yes" : "no");
     }
     return table.formatLines();
   }
