@@ -43,9 +43,6 @@ public final class GatewayCore {
   /** Longer than a failover, so a head that is still listed is unreachable only from here. */
   private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** A device that has waited this long at a responsive primary may not reach it. */
-  private static final int TAKEOVER_WAIT_MS = 1000;
-
   private static final long HEALTHY_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final GatewayContext context;
@@ -199,10 +196,11 @@ public final class GatewayCore {
   private void handleLateAppend(ClientConnection device, Request.ReportLateAppend report) {
     long nowNanos = context.getNowNanos();
     peers.probePeer(report.headAddress(), nowNanos);
-    LogForwarder log = report.waitedMs() >= TAKEOVER_WAIT_MS ? findLog(report.logId()) : null;
-    if (log != null && log.isHealthy(HEALTHY_WAIT_NANOS, nowNanos)) {
-      announcer.takeOverDevice(device);
-    }
+    LogForwarder log = findLog(report.logId());
+    announcer.handleLateAppend(
+        device,
+        report,
+        /* isLogHealthy= */ log != null && log.isHealthy(HEALTHY_WAIT_NANOS, nowNanos));
   }
 
   private void answerTopic(ClientConnection device, Request.GetTopic query) {

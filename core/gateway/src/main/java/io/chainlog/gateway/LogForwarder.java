@@ -24,7 +24,7 @@ final class LogForwarder {
   private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
-  private static final long MAX_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final GatewayContext context;
   private final LogChain chain;

@@ -26,6 +26,11 @@ final class RouteAnnouncer {
   /** A rebalance leaves a device alone for this long after its route has changed. */
   private static final long MIN_REBALANCE_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final long FIRST_TAKEOVER_WAIT_MS = 1000;
+
+  /** A device without a connection to its primary loses nothing by a move. */
+  private static final long UNCONNECTED_TAKEOVER_WAIT_MS = 50;
+
   private record Poll(int correlationId, long epoch) {}
 
   private static final class Watcher {
@@ -41,6 +46,9 @@ final class RouteAnnouncer {
     int takeoverMoveCount = -1;
 
     long takeoverNanos;
+
+    /** It grows with each use, because a move restarts an upload that may only be slow. */
+    long takeoverWaitMs = FIRST_TAKEOVER_WAIT_MS;
 
     Watcher(ClientConnection device) {
       this.device = device;
@@ -110,9 +118,22 @@ final class RouteAnnouncer {
     watchers.values().forEach(watcher -> answerPolls(watcher, planner::planRepair));
   }
 
-  /** Makes this gateway the primary of {@code device}, if it is the spare. */
-  void takeOverDevice(ClientConnection device) {
-    swapGateways(device, current -> current.spare() == planner.getLocalNumber());
+  /** Takes over a device that may not reach its primary, although this gateway does. */
+  void handleLateAppend(
+      ClientConnection device, Request.ReportLateAppend report, boolean isLogHealthy) {
+    Watcher watcher = watchers.get(device);
+    if (watcher == null) {
+      return;
+    }
+    answerPolls(watcher, planner::planRepair);
+    long minWaitMs = report.isConnected() ? watcher.takeoverWaitMs : UNCONNECTED_TAKEOVER_WAIT_MS;
+    if (isLogHealthy && report.waitedMs() >= minWaitMs) {
+      long previousEpoch = watcher.epoch;
+      swapGateways(device, current -> current.spare() == planner.getLocalNumber());
+      if (watcher.epoch != previousEpoch && report.isConnected()) {
+        watcher.takeoverWaitMs *= 4;
+      }
+    }
   }
 
   /** Moves {@code device} to its spare, if this gateway is the primary. */

@@ -114,13 +114,14 @@ final class RouteWatch {
     // The wait before a lost connection belongs to an outage, which its replacement may end.
     long overdueNanos = hasLostHead ? Math.min(waitedNanos, nowNanos - headLossNanos) : waitedNanos;
     overdueNanos -= (long) (getExpectedWaitNanos(nowNanos) * jitterFactor);
-    if (hasHeadChanged) {
+    // A client needs its spare gateway anyway, and no backlog of a chain depends on that handshake.
+    if (hasHeadChanged && !log.isGatewayRoute()) {
       // A new head is late because of its backlog, and handshakes with its chain would add to that.
       overdueNanos =
           Math.min(
               overdueNanos, nowNanos - headChangeNanos - (long) (BACKLOG_NANOS * jitterFactor));
     }
-    if (overdueNanos >= lateNanos) {
+    if (overdueNanos >= lateNanos && !log.isGatewayRoute()) {
       overdueNanos -= (long) (computeHandshakeWaitNanos() * jitterFactor);
     }
     if (!log.isResolved()) {

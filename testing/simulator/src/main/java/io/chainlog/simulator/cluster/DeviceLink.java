@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's TCP connection to a gateway. The invariants check every response that it writes. */
 final class DeviceLink implements ClientConnection, SimulatedConnection {
+  private static final String SYN = "syn";
   private static final String CLOSE = "close";
   private static final int RESPONSE_LIMIT_MESSAGES = 20;
 
@@ -52,6 +53,24 @@ final class DeviceLink implements ClientConnection, SimulatedConnection {
   @Override
   public boolean isClosed() {
     return closedAtClient;
+  }
+
+  /** The kernel of a paused process accepts connections too. */
+  @Override
+  public void connectSocket(Runnable connectHandler) {
+    requests.sendReliably(
+        SYN,
+        () -> {
+          if (gateway.findProcess() != null) {
+            responses.sendReliably(
+                SYN,
+                () -> {
+                  if (!closedAtClient) {
+                    connectHandler.run();
+                  }
+                });
+          }
+        });
   }
 
   @Override

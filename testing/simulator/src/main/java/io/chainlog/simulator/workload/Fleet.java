@@ -85,6 +85,12 @@ public final class Fleet {
     return period;
   }
 
+  /** Breaks the connections of one device, which then submits an append. */
+  public void reconnectDevice(int index) {
+    machines.get(index).resetAllConnections();
+    submitAppend(devices.get(index));
+  }
+
   private void scheduleAppend(int appendsPerSecond, long endNanos) {
     long gapNanos = (long) (loop.getRandom().nextExponential() * 1e9 / appendsPerSecond);
     if (loop.getNowNanos() + gapNanos < endNanos) {
@@ -100,16 +106,18 @@ public final class Fleet {
   /** The square gives the busiest hundredth of the devices a tenth of the appends. */
   private void submitAppend() {
     double quantile = loop.getRandom().nextDouble();
+    submitAppend(devices.get((int) (quantile * quantile * devices.size())));
+  }
+
+  private void submitAppend(Device device) {
     long submitNanos = loop.getNowNanos();
-    devices
-        .get((int) (quantile * quantile * devices.size()))
-        .submitAppend(
-            result -> {
-              if (result.isAcknowledged()) {
-                acknowledgedCount++;
-                maxWaitNanos = Math.max(maxWaitNanos, loop.getNowNanos() - submitNanos);
-              }
-            });
+    device.submitAppend(
+        result -> {
+          if (result.isAcknowledged()) {
+            acknowledgedCount++;
+            maxWaitNanos = Math.max(maxWaitNanos, loop.getNowNanos() - submitNanos);
+          }
+        });
   }
 
   private long countResends() {

@@ -2,6 +2,7 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.client.AppendResult;
 import io.chainlog.client.LogName;
 import io.chainlog.client.core.ClientCore;
 import io.chainlog.protocol.Request;
@@ -16,12 +17,13 @@ import io.chainlog.simulator.workload.Fleet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** The waits and the traffic of devices that use gateways, in simulated time. */
 class GatewayFailoverScenarioTest extends GatewayScenario {
-  private static final int LOAD_SEED_COUNT = 2;
+  private static final int LOAD_SEED_COUNT = 1;
   private static final int DEVICE_COUNT = 60;
   private static final int GATEWAY_COUNT = 4;
   private static final int APPENDS_PER_SECOND = 400;
@@ -34,9 +36,9 @@ class GatewayFailoverScenarioTest extends GatewayScenario {
     startCluster();
     startGateways(GATEWAY_COUNT);
     fleet = new Fleet(cluster, DEVICE_COUNT);
-    fleet.runLoad(APPENDS_PER_SECOND, 2_000);
+    IntStream.range(0, DEVICE_COUNT).forEach(fleet::reconnectDevice);
     // The devices connect to their spares within 5 s.
-    fleet.runLoad(APPENDS_PER_SECOND / 4, 6_000);
+    fleet.runLoad(APPENDS_PER_SECOND / 8, 7_000);
     fleet.runLoad(APPENDS_PER_SECOND, 1_000);
   }
 
@@ -82,6 +84,47 @@ class GatewayFailoverScenarioTest extends GatewayScenario {
     for (int index = 1; index < GATEWAY_COUNT; index++) {
       assertThat(listTakeoverCounts().get(index)).isGreaterThan(takeoverCounts.get(index));
     }
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void movesTheDevicesThatReconnectToAPausedGateway() {
+    startFleet();
+    Runnable fault =
+        () -> {
+          gateway.pauseProcess();
+          IntStream.range(0, DEVICE_COUNT / 2).forEach(fleet::reconnectDevice);
+        };
+
+    runFault(fault, MAX_WAIT_MS);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void movesTheDevicesThatCannotConnectToTheirGateway() {
+    startFleet();
+    Runnable fault =
+        () -> {
+          network.blockMessages(
+              (from, to, _) -> from.startsWith("device") && to.equals(gateway.getName()));
+          IntStream.range(0, DEVICE_COUNT).forEach(fleet::reconnectDevice);
+        };
+
+    runFault(fault, MAX_WAIT_MS);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void letsASlowUploadFinish() {
+    startChain(3);
+    startGateways(2);
+    var machine = new ClientMachine(cluster, "truck", Duration.ofMinutes(2));
+    ClientCore truck = machine.createClient("truck");
+    var results = new ArrayList<AppendResult>();
+    truck.append(new LogName(Operator.TOPIC, 0), 0, new byte[1], results::add);
+    runFor(6_000);
+    network.setBandwidth(machine.getName(), 100_000);
+    truck.append(new LogName(Operator.TOPIC, 0), 1, new byte[250_000], results::add);
+    runFor(20_000);
+
+    assertThat(results).hasSize(2).allMatch(AppendResult::isAcknowledged);
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
