@@ -6,6 +6,7 @@ import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.GatewayPoll;
 import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.VersionRange;
 import io.chainlog.cluster.admin.GatewayStatus;
@@ -21,7 +22,7 @@ class GatewayRegistrationTest {
     final GatewayDescriptor descriptor;
     long clusterId;
     long sequence;
-    long tableVersion;
+    TableStamp stamp = TableStamp.NONE;
     boolean polling = true;
     boolean listed = true;
     List<GatewayDescriptor> gateways = List.of();
@@ -48,7 +49,12 @@ class GatewayRegistrationTest {
         polling = false;
       } else if (reply instanceof PollReply.Accepted(_, _, _, TableUpdate update, _, _)
           && update != null) {
-        tableVersion = update.version();
+        stamp =
+            new TableStamp(
+                update.version(),
+                update.leaderships().isEmpty()
+                    ? stamp.leadershipId()
+                    : update.leaderships().getLast().leadershipId());
         gateways = update.gateways() == null ? gateways : update.gateways().gateways();
       }
     }
@@ -58,12 +64,7 @@ class GatewayRegistrationTest {
         cluster.core.handleGatewayPoll(
             this,
             new GatewayPoll(
-                clusterId,
-                descriptor,
-                ++sequence,
-                tableVersion,
-                listed,
-                VersionRange.THIS_RELEASE));
+                clusterId, descriptor, ++sequence, stamp, listed, VersionRange.THIS_RELEASE));
       }
       cluster.scheduler.scheduleMs(100, this::sendPoll);
     }
@@ -140,6 +141,20 @@ class GatewayRegistrationTest {
     cluster.runFor(200);
 
     assertThat(gateway.rejection).contains("clusterId=2");
+    assertThat(listGatewayIds()).isEmpty();
+  }
+
+  @Test
+  void rejectsATableOfAnotherHistoryOnlyWithAMajority() {
+    cluster.hasMajority = false;
+    var gateway = new ModelGateway("a", "a:1");
+    gateway.stamp = new TableStamp(1, /* leadershipId= */ 7);
+    cluster.runFor(1000);
+    assertThat(gateway.rejection).isEmpty();
+
+    cluster.hasMajority = true;
+    cluster.runFor(2000);
+    assertThat(gateway.rejection).contains("a history that the controllers no longer have");
     assertThat(listGatewayIds()).isEmpty();
   }
 

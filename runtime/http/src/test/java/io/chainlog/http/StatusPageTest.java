@@ -10,6 +10,7 @@ import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.ControllerStatus;
+import io.chainlog.cluster.admin.GatewayStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.LogStatus.Replica;
 import io.chainlog.cluster.admin.LogStatus.ReplicaState;
@@ -47,6 +48,7 @@ class StatusPageTest {
   private static ChromeDriver browser;
 
   private List<SiteStatus> sites = List.of();
+  private List<GatewayStatus> gateways = List.of();
   private volatile CompletableFuture<String> responseJson;
   private SecurityContext security;
   private HttpListener listener;
@@ -121,6 +123,16 @@ class StatusPageTest {
     openPage("east down: 1 / 3 nodes, 0 heads");
 
     waitUntilShown(MARKUP + ": 3 / 3 nodes, 2 heads");
+  }
+
+  @Test
+  void showsGateways() throws Exception {
+    gateways = List.of(new GatewayStatus("gateway-7", MARKUP, "", "", "", ClusterVersion.LATEST));
+    setStatus(List.of(), List.of());
+
+    openPage("gateway-7");
+
+    assertThat(findElement("gateway-section").isDisplayed()).isTrue();
   }
 
   @Test
@@ -351,7 +363,7 @@ class StatusPageTest {
                 List.of(),
                 sites,
                 ClusterVersion.LATEST,
-                List.of(),
+                gateways,
                 List.of(),
                 List.of())));
   }

@@ -5,8 +5,10 @@ import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.GatewayPoll;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.TableStamp;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -46,9 +48,12 @@ public final class GatewayRegistry {
     }
   }
 
+  private record ForeignTable(TableStamp stamp, long commandSequence) {}
+
   private final ClusterState state;
   private final PublishedState published;
   private final Map<String, Session> sessions = new TreeMap<>();
+  private final Map<PollConnection, ForeignTable> foreignTables = new HashMap<>();
 
   /** The gateways of the table stay in it until they have had time to find this leader. */
   public GatewayRegistry(ClusterState state, PublishedState published, long nowMs) {
@@ -85,8 +90,9 @@ public final class GatewayRegistry {
       connection.sendReply(new PollReply.Rejected(gateway.incarnation(), rejection));
       return;
     }
-    if (poll.tableVersion() > state.getTableVersion()) {
-      // This leader was deposed or restored, and its confirmation would vouch for another table.
+    if (poll.stamp().version() > state.getTableVersion()
+        || !state.getLineage().containsStamp(poll.stamp())) {
+      handleForeignTable(connection, poll);
       return;
     }
     if (session == null) {
@@ -108,6 +114,7 @@ public final class GatewayRegistry {
   }
 
   public void handleConnectionClose(PollConnection connection, long nowMs) {
+    foreignTables.remove(connection);
     for (Session session : sessions.values()) {
       if (connection.equals(session.connection)) {
         session.connection = null;
@@ -142,6 +149,23 @@ public final class GatewayRegistry {
     return gateways.equals(state.getGateways())
         ? List.of()
         : List.of(new Change.PutGateways(gateways));
+  }
+
+  /**
+   * Either this leader was deposed, or the controllers were restored and no update can repair the
+   * gateway's table. A commit after the first such poll rules out the former.
+   */
+  private void handleForeignTable(PollConnection connection, GatewayPoll poll) {
+    ForeignTable known = foreignTables.get(connection);
+    if (known == null || !known.stamp().equals(poll.stamp())) {
+      foreignTables.put(connection, new ForeignTable(poll.stamp(), published.getNextSequence()));
+    } else if (published.getCommittedSequence() >= known.commandSequence()) {
+      connection.sendReply(
+          new PollReply.Rejected(
+              poll.gateway().incarnation(),
+              "its tableVersion=%d is from a history that the controllers no longer have; restart it"
+                  .formatted(poll.stamp().version())));
+    }
   }
 
   /** Returns whether the owner of the session has polled well after {@code rival} began to. */

@@ -89,7 +89,7 @@ public final class PollResponder {
   }
 
   void requestAnswer(GatewayPoll poll, long nowMs) {
-    connection.executeTask(() -> answerPoll(poll.sequence(), poll.tableVersion(), nowMs));
+    connection.executeTask(() -> answerPoll(poll.sequence(), poll.stamp().version(), nowMs));
   }
 
   /** Has the connection's thread send the table's changes unasked. */

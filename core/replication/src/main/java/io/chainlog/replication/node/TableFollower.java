@@ -3,6 +3,7 @@ package io.chainlog.replication.node;
 import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.GatewayPoll;
 import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.VersionRange;
 import io.chainlog.protocol.Scheduler;
@@ -34,6 +35,7 @@ public final class TableFollower {
   private final ClusterClock clock;
   private final ChainTable table = new ChainTable();
   private long clusterId;
+  private long leadershipId;
   private boolean listed;
 
   public TableFollower(
@@ -120,6 +122,9 @@ public final class TableFollower {
     TableUpdate update = reply.update();
     if (update != null && table.applyUpdate(update)) {
       clusterId = reply.clusterId();
+      if (!update.leaderships().isEmpty()) {
+        leadershipId = update.leaderships().getLast().leadershipId();
+      }
       poller.setControllerAddresses(update.controllerAddresses());
       driver.handleTableUpdate(update);
     } else if (update != null && update.version() > table.getVersion()) {
@@ -133,7 +138,12 @@ public final class TableFollower {
   private void sendPoll(Set<String> addresses, long sequence) {
     var poll =
         new GatewayPoll(
-            clusterId, descriptor, sequence, table.getVersion(), listed, VersionRange.THIS_RELEASE);
+            clusterId,
+            descriptor,
+            sequence,
+            new TableStamp(table.getVersion(), leadershipId),
+            listed,
+            VersionRange.THIS_RELEASE);
     addresses.forEach(address -> driver.sendPoll(address, poll));
   }
 }

@@ -249,6 +249,10 @@ function renderStatus(status) {
         Object.assign(createNodeBadge(node.id, node.disk_full ? "DISK FULL" : node.state), {
           title: `${node.site ? `${node.site}, ` : ""}${node.address}, ${node.replica_count} replicas, ${formatBytes(node.free_disk_bytes)} free`,
         })));
+  const gateways = status.gateways ?? [];
+  renderChildren("gateways",
+    ...gateways.map(({ id, address }) => Object.assign(createBadge(id, ""), { title: address })));
+  getElement("gateway-section").hidden = gateways.length === 0;
   renderChildren("controllers",
     ...status.controllers.map(({ id, leader, up }) =>
       up ? createBadge(leader ? `${id} leader` : id, leader ? "WHOLE" : "") : createNodeBadge(id, "DOWN")));
