@@ -1,0 +1,131 @@
+package io.chainlog.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.replication.AppendLoad;
+import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.DeclaredEpochs;
+import io.chainlog.replication.DroppedAppends;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class GatewayCoreTest {
+  private static final class CountingDevice implements ClientConnection {
+    final DroppedAppends drops = new DroppedAppends();
+    final AppendLoad load = new AppendLoad();
+    final List<Response> failures = new ArrayList<>(0);
+    int acknowledgedCount;
+
+    @Override
+    public void sendResponse(Response response) {
+      failures.add(response);
+    }
+
+    @Override
+    public void sendAcknowledgement(int correlationId, long requestId, long offset) {
+      acknowledgedCount++;
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public DroppedAppends getDroppedAppends() {
+      return drops;
+    }
+
+    @Override
+    public AppendLoad getAppendLoad() {
+      return load;
+    }
+
+    @Override
+    public DeclaredEpochs getDeclaredEpochs() {
+      throw new AssertionError("a gateway takes no declarations");
+    }
+  }
+
+  private final CountingDevice device = new CountingDevice();
+  private ScriptedCluster cluster = new ScriptedCluster(3, 6);
+  private int appendCount;
+
+  @Test
+  void writesAtOnceToAnIdleLinkAndCoalescesBehindAnUnansweredAppend() {
+    ScriptedCluster.ScriptedLink link = cluster.getHeadLink(0);
+    submitAppend(device, "first", 0, 10);
+    cluster.core.flushOutput();
+    assertThat(link.appends).hasSize(1);
+
+    long flushCount = cluster.core.getCounts().flushCount();
+    for (int index = 0; index < 5; index++) {
+      submitAppend(device, "later" + index, 0, 10);
+      cluster.core.flushOutput();
+    }
+    assertThat(link.appends).hasSize(1);
+    cluster.runFor(2);
+    assertThat(link.appends).hasSize(6);
+    assertThat(cluster.core.getCounts().flushCount()).isEqualTo(flushCount + 1);
+  }
+
+  @Test
+  void servesALogWhileAnotherOfTheSameHeadHasNoCredit() {
+    for (int index = 0; index < 1000; index++) {
+      submitAppend(device, "client" + index, 0, 1024);
+    }
+    submitAppend(device, "client", 3, 1024);
+    cluster.runFor(5);
+
+    List<Request.Append> forwarded = cluster.getHeadLink(0).appends;
+    assertThat(forwarded).hasSizeBetween(90, 130);
+    assertThat(forwarded.getLast().logId()).isEqualTo(3);
+    assertThat(device.failures).isEmpty();
+  }
+
+  @Test
+  void repeatsNothingInTheNextTopicGeneration() {
+    submitAppend(device, "client", 0, 10);
+    cluster.runFor(5);
+    cluster.startGeneration();
+
+    assertThat(device.failures).singleElement().isInstanceOf(Response.OutcomeUnknown.class);
+    assertThat(cluster.getHeadLink(0).appends).isEmpty();
+    assertThat(cluster.core.getCounts().heldBytes()).isZero();
+  }
+
+  @Test
+  void keepsStateOnlyForAppendsInFlight() {
+    int idsPerDevice = 25;
+    cluster = new ScriptedCluster(150, 1024);
+    List<CountingDevice> devices = Stream.generate(CountingDevice::new).limit(20_000).toList();
+    var random = new Random(1);
+    for (int index = 0; index < devices.size() * idsPerDevice; index++) {
+      submitAppend(
+          devices.get(index % devices.size()), "client" + index, random.nextInt(1024), 1024);
+      if (index % 1000 == 999) {
+        cluster.runFor(2);
+        cluster.links.forEach(ScriptedCluster.ScriptedLink::acknowledgeAppends);
+      }
+    }
+
+    assertThat(devices).allMatch(each -> each.acknowledgedCount == idsPerDevice);
+    assertThat(cluster.core.getCounts().heldBytes()).isZero();
+    assertThat(cluster.links).hasSize(150).allMatch(link -> link.maxStreamIndex < 50);
+  }
+
+  private void submitAppend(ClientConnection sender, String clientId, int logId, int payloadBytes) {
+    byte[] entry =
+        EntryFormat.encodeEntry(
+            clientId.getBytes(StandardCharsets.UTF_8), ++appendCount, new byte[payloadBytes]);
+    cluster.core.handleRequest(
+        sender, new Request.Append(appendCount, logId, Request.NO_REQUEST_ID, entry));
+  }
+}
