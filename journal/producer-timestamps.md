@@ -25,7 +25,9 @@ A retry with another timestamp is the same append. kafkajs reads its clock for e
 | --- | --- |
 | The append time alone | After a backfill every search returns its start, with a record that is older than the requested time. |
 | An index of the highest producer timestamp | Exact, but it changes the stored index and its copies, and one wrong clock makes every later search return that record. |
-| **Scan from the append time** | Chosen. It equals Kafka's answer if no clock is over 1 s ahead and the record is within 16 reads. A longer scan returns an earlier offset, which skips nothing. |
+| Scan from 1 s before the append time | The first choice, and wrong: it skipped the records of a clock that was further ahead. |
+| Refuse timestamps over an hour ahead, and scan that hour | An hour of a busy log is 20 GB. |
+| **For each run of the index, the highest leading timestamp and the largest lead** | Chosen. It adds 16 bytes to a segment in the checkpoint and leaves the index files as they are. Every replica derives it from the batches, so copies need no message. A wrong clock gives Kafka's answer. A scan of over 16 reads returns an earlier offset, which skips nothing. |
 
 ## The key hash
 
