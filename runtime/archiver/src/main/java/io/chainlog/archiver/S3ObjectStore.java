@@ -3,6 +3,9 @@ package io.chainlog.archiver;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.store.ObjectStoreException;
 import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -10,11 +13,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -134,8 +139,8 @@ final class S3ObjectStore implements ObjectStore {
   private byte @Nullable [] readObject(String key, String range) {
     try {
       return getClient()
-          .getObjectAsBytes(get -> get.bucket(bucket).key(prefix + key).range(range))
-          .asByteArrayUnsafe();
+          .getObject(
+              get -> get.bucket(bucket).key(prefix + key).range(range), S3ObjectStore::readBody);
     } catch (NoSuchKeyException _) {
       return null;
     } catch (SdkException | UncheckedIOException e) {
@@ -143,6 +148,20 @@ final class S3ObjectStore implements ObjectStore {
         return new byte[0];
       }
       throw createFailure("read", key, e);
+    }
+  }
+
+  /** The SDK's own transformer copies a body three times, in a growing buffer. */
+  private static byte[] readBody(GetObjectResponse response, InputStream body) {
+    try {
+      if (response.contentLength() == null) {
+        return body.readAllBytes();
+      }
+      var bytes = new byte[Math.toIntExact(response.contentLength())];
+      new DataInputStream(body).readFully(bytes);
+      return bytes;
+    } catch (IOException e) {
+      throw RetryableException.create("cannot read the response: " + e, e);
     }
   }
 
