@@ -26,5 +26,11 @@
       <artifactId>zstd-jni</artifactId>
       <version>1.5.7-17</version>
     </dependency>
+    <dependency>
+      <groupId>io.chainlog</groupId>
+      <artifactId>chainlog-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

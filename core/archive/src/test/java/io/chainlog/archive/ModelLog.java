@@ -46,17 +46,18 @@ final class ModelLog implements ClusterConnection {
   long historyId = 1;
   long trimOffset;
   long archivedOffset;
+  long nextRequestId;
   String digest = "";
   String failure = "";
   List<OffsetRange> lostRanges = List.of();
   int objectBytes = 20_000;
+  long producerTimestampMs = EntryExtension.NO_TIMESTAMP;
 
   /** Runs before each answer of the controllers. */
   Consumer<AdminRequest> requestObserver = _ -> {};
 
   private long reportedHistoryId;
   private long timeMs = 1_000_000;
-  private long nextRequestId;
 
   /** Returns a restored backup of this log, in another history. */
   ModelLog copyLog(long copyHistoryId) {
@@ -86,7 +87,11 @@ final class ModelLog implements ClusterConnection {
       new SplittableRandom(offset).nextBytes(payload);
       var extension =
           new EntryExtension(
-              keys.apply(offset).getBytes(UTF_8), List.of(Header.ofText("depot", "7")), false, 0);
+                  keys.apply(offset).getBytes(UTF_8),
+                  List.of(Header.ofText("depot", "7")),
+                  false,
+                  0)
+              .withProducerTimestampMs(producerTimestampMs);
       output.writeBytes(
           EntryFormat.encodeEntry(
               ("client-" + offset % 3).getBytes(UTF_8), nextRequestId++, payload, extension));

@@ -79,7 +79,7 @@ class ObjectFormatTest extends ArchiveFixture {
   @Test
   void startsInsideABatchAndMarksEachEpoch() {
     appendSample();
-    var builder = new ObjectBuilder(ModelLog.LOCATION, 2, new ChainEnd(4, Digests.NONE, 0));
+    var builder = new ObjectBuilder(ModelLog.LOCATION, 2, new ChainEnd(4, Digests.NONE));
     builder.addBatch(log.batches.get(1));
     builder.addGap(16);
     builder.addBatch(log.batches.get(3));

@@ -8,6 +8,7 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.cluster.archive.ArchiveResult;
 import io.chainlog.cluster.archive.ArchiveSource;
+import io.chainlog.cluster.archive.TimeSearchKey;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.LookupResult;
@@ -47,10 +48,19 @@ public final class LogArchive {
     readBatches(new OffsetRange(offset, log.getStartOffset()), maxBytes, callback);
   }
 
-  public void findTrimmedTimestamp(long timestampMs, Consumer<ArchiveResult<Long>> callback) {
+  /** The result is -1 if no trimmed entry is that late. */
+  public void findTrimmedTimestamp(TimeSearchKey key, Consumer<ArchiveResult<Long>> callback) {
+    OffsetRange range = getTrimmedRange();
     callSource(
         callback,
-        reference -> source.findTimestamp(reference, getTrimmedRange(), timestampMs, callback));
+        reference ->
+            source.findTimestamp(
+                reference,
+                range,
+                key,
+                result ->
+                    callback.accept(
+                        result.mapValue(offset -> offset < range.toOffset() ? offset : -1))));
   }
 
   public void findObjectStart(OffsetRange range, Consumer<ArchiveResult<Long>> callback) {

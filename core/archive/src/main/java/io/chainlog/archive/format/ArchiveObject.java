@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +104,11 @@ public final class ArchiveObject {
   }
 
   public ChainEnd getEnd() {
-    return new ChainEnd(footer.getEndOffset(), digest, footer.getLastTimestampMs());
+    return new ChainEnd(
+        footer.getEndOffset(),
+        digest,
+        footer.getLastTimestampMs(),
+        footer.blocks().getLast().maxProducerTimestampMs());
   }
 
   /** Returns the indexes of all blocks that have {@code key}, and rarely of another one. */
@@ -193,7 +198,7 @@ public final class ArchiveObject {
         throw ArchiveIntegrityException.createDamaged(url, "its footer has no offsets");
       }
       return footer;
-    } catch (BufferUnderflowException _) {
+    } catch (BufferUnderflowException | NoSuchElementException _) {
       throw ArchiveIntegrityException.createDamaged(url, "its footer is incomplete");
     }
   }

@@ -5,5 +5,11 @@ package io.chainlog.archive.format;
  *
  * @param digest that of the last object, or {@link Digests#NONE}
  * @param timestampMs that of the last entry, or 0
+ * @param maxProducerTimestampMs the highest of all entries, or 0
  */
-public record ChainEnd(long offset, String digest, long timestampMs) {}
+public record ChainEnd(long offset, String digest, long timestampMs, long maxProducerTimestampMs) {
+  /** An end whose timestamps are absent or not needed. */
+  public ChainEnd(long offset, String digest) {
+    this(offset, digest, 0, 0);
+  }
+}

@@ -35,6 +35,7 @@ public final class ObjectBuilder {
     previousDigest = previous.digest();
     endOffset = previous.offset();
     lastTimestampMs = previous.timestampMs();
+    indexer.maxProducerTimestampMs = previous.maxProducerTimestampMs();
   }
 
   public ObjectName getName() {
@@ -78,7 +79,11 @@ public final class ObjectBuilder {
     closeBlock();
     blocks.add(
         new EntryBlock(
-            endOffset, nextOffset, lastTimestampMs, ObjectSection.createEmpty(storedBytes)));
+            endOffset,
+            nextOffset,
+            lastTimestampMs,
+            ObjectSection.createEmpty(storedBytes),
+            indexer.maxProducerTimestampMs));
     endOffset = nextOffset;
     lastFingerprint = EntryFingerprints.UNKNOWN;
   }
@@ -120,7 +125,11 @@ public final class ObjectBuilder {
       long firstOffset = blocks.isEmpty() ? name.firstOffset() : blocks.getLast().endOffset();
       blocks.add(
           new EntryBlock(
-              firstOffset, endOffset, lastTimestampMs, addSection(openBlock.takeView())));
+              firstOffset,
+              endOffset,
+              lastTimestampMs,
+              addSection(openBlock.takeView()),
+              indexer.maxProducerTimestampMs));
     }
   }
 

@@ -4,6 +4,7 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.protocol.EntryFingerprints;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -87,34 +88,51 @@ public record ObjectFooter(
           output.putLong(page.requestId());
           page.section().encodeSection(output);
         });
+    output.putList(blocks, block -> output.putLong(block.maxProducerTimestampMs()));
     return output.takeBytes();
   }
 
   /** Ignores trailing bytes, which a later release may define. */
   static ObjectFooter decodeFooter(ByteBuffer input) {
-    return new ObjectFooter(
-        input.getLong(),
-        input.getInt(),
-        input.getLong(),
-        Digests.decodeDigest(input),
-        input.getLong(),
-        input.getLong(),
-        input.getInt(),
-        decodeList(
-            input,
-            () ->
-                new EntryBlock(
-                    input.getLong(),
-                    input.getLong(),
-                    input.getLong(),
-                    ObjectSection.decodeSection(input))),
-        decodeList(input, () -> new LogPosition(input.getLong(), input.getLong())),
-        decodeList(input, () -> ObjectSection.decodeSection(input)),
-        decodeList(
-            input,
-            () ->
-                new RequestIdPage(
-                    decodeClientId(input), input.getLong(), ObjectSection.decodeSection(input))));
+    var footer =
+        new ObjectFooter(
+            input.getLong(),
+            input.getInt(),
+            input.getLong(),
+            Digests.decodeDigest(input),
+            input.getLong(),
+            input.getLong(),
+            input.getInt(),
+            decodeList(
+                input,
+                () ->
+                    new EntryBlock(
+                        input.getLong(),
+                        input.getLong(),
+                        input.getLong(),
+                        ObjectSection.decodeSection(input),
+                        0)),
+            decodeList(input, () -> new LogPosition(input.getLong(), input.getLong())),
+            decodeList(input, () -> ObjectSection.decodeSection(input)),
+            decodeList(
+                input,
+                () ->
+                    new RequestIdPage(
+                        decodeClientId(input),
+                        input.getLong(),
+                        ObjectSection.decodeSection(input))));
+    if (input.hasRemaining()) {
+      Iterator<Long> timestamps = decodeList(input, input::getLong).iterator();
+      footer.blocks.replaceAll(
+          block ->
+              new EntryBlock(
+                  block.firstOffset(),
+                  block.endOffset(),
+                  block.lastTimestampMs(),
+                  block.section(),
+                  timestamps.next()));
+    }
+    return footer;
   }
 
   static ByteBuffer decodeClientId(ByteBuffer input) {

@@ -12,6 +12,7 @@ final class ObjectIndexer {
   final RequestIdRun requestIds = new RequestIdRun();
   final List<LogPosition> epochs = new ArrayList<>();
   int keylessCount;
+  long maxProducerTimestampMs;
 
   /** Adds the entries from {@code firstOffset} on. */
   void addBatch(RecordBatch batch, long firstOffset, int blockIndex) {
@@ -22,6 +23,8 @@ final class ObjectIndexer {
     int entryIndex = batch.findEntryIndex(firstOffset);
     for (long offset = firstOffset; offset < batch.getEndOffset(); offset++) {
       requestIds.addEntry(bytes, entryIndex, offset);
+      maxProducerTimestampMs =
+          Math.max(maxProducerTimestampMs, EntryFormat.getProducerTimestampMs(bytes, entryIndex));
       byte[] key = EntryFormat.decodeExtension(bytes, entryIndex).key();
       if (key == null) {
         keylessCount++;

@@ -15,6 +15,7 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,6 +183,11 @@ public final class ArchivedLog {
    * first block with a later entry, or at most that of {@code last}, or of the gaps just before it.
    */
   public long findOffsetByTime(long timestampMs, ObjectName last) {
+    return findFirstOffset(block -> block.lastTimestampMs() < timestampMs, last);
+  }
+
+  /** Like {@link #findOffsetByTime}. {@code isOlder} holds for all blocks up to some offset. */
+  public long findFirstOffset(Predicate<EntryBlock> isOlder, ObjectName last) {
     long lowOffset = getStartOffset();
     long highOffset = last.firstOffset();
     while (lowOffset < highOffset) {
@@ -189,7 +195,7 @@ public final class ArchivedLog {
       ObjectFooter footer = getObject(offset).getFooter();
       long olderEndOffset =
           footer.blocks().stream()
-              .filter(block -> block.lastTimestampMs() < timestampMs)
+              .filter(isOlder)
               .mapToLong(EntryBlock::endOffset)
               .max()
               .orElse(footer.getFirstOffset());

@@ -13,6 +13,7 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.cluster.archive.ArchiveResult;
 import io.chainlog.cluster.archive.ArchiveSource;
+import io.chainlog.cluster.archive.TimeSearchKey;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Scheduler;
 import java.util.ArrayList;
@@ -44,7 +45,7 @@ public final class ArchiveReader implements ArchiveSource {
 
   private record Position(ArchiveReference log, long offset) {}
 
-  private record Search(String name, ArchiveReference log, OffsetRange range, long argument) {}
+  private record Search(ArchiveReference log, OffsetRange range, @Nullable TimeSearchKey time) {}
 
   private final ResultCache<Position, LinkedObject> objects;
   private final ResultCache<Position, List<RecordBatch>> runs;
@@ -96,12 +97,12 @@ public final class ArchiveReader implements ArchiveSource {
   public void findTimestamp(
       ArchiveReference log,
       OffsetRange range,
-      long timestampMs,
+      TimeSearchKey key,
       Consumer<ArchiveResult<Long>> callback) {
     offsetSearches.requestResult(
         createSearchTask(
-            new Search("timestamp", log, range, timestampMs),
-            archive -> IndexSearches.findTimestamp(archive, range, timestampMs)),
+            new Search(log, range, key),
+            archive -> IndexSearches.findTimestamp(archive, range, key)),
         callback);
   }
 
@@ -120,8 +121,7 @@ public final class ArchiveReader implements ArchiveSource {
       ArchiveReference log, OffsetRange range, Consumer<ArchiveResult<Long>> callback) {
     offsetSearches.requestResult(
         createSearchTask(
-            new Search("object", log, range, 0),
-            archive -> IndexSearches.findObjectStart(archive, range)),
+            new Search(log, range, null), archive -> IndexSearches.findObjectStart(archive, range)),
         callback);
   }
 
@@ -132,8 +132,7 @@ public final class ArchiveReader implements ArchiveSource {
       Consumer<ArchiveResult<List<LogPosition>>> callback) {
     epochSearches.requestResult(
         createSearchTask(
-            new Search("epochs", log, range, 0),
-            archive -> IndexSearches.listEpochs(archive, range)),
+            new Search(log, range, null), archive -> IndexSearches.listEpochs(archive, range)),
         callback);
   }
 

@@ -9,19 +9,28 @@ import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.archive.ArchiveSource;
+import io.chainlog.cluster.archive.TimeSearchKey;
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.RecordBatch;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Blocking binary searches over the footers of a range that the archive has. */
 final class IndexSearches {
   private IndexSearches() {}
 
   /** See {@link ArchiveSource#findTimestamp}. */
-  static long findTimestamp(ArchivedLog log, OffsetRange range, long timestampMs) {
-    ObjectName last = log.getObject(range.toOffset() - 1).getName();
-    long offset = Math.max(range.fromOffset(), log.findOffsetByTime(timestampMs, last));
+  static long findTimestamp(ArchivedLog log, OffsetRange range, TimeSearchKey key) {
+    Predicate<EntryBlock> isOlder =
+        block -> block.getMaxTimestampMs(key.includesProducerTimestamps()) < key.timestampMs();
+    ArchiveObject last = log.getObject(range.toOffset() - 1);
+    EntryBlock lastBlock = last.getFooter().findBlock(range.toOffset() - 1);
+    if (!lastBlock.isGap() && isOlder.test(lastBlock)) {
+      return range.toOffset();
+    }
+    long offset = Math.max(range.fromOffset(), log.findFirstOffset(isOlder, last.getName()));
     // The end of the last entry that is older. It is the start of a gap that follows that entry.
     long olderEndOffset = offset;
     while (offset < range.toOffset()) {
@@ -30,11 +39,12 @@ final class IndexSearches {
         if (block.isGap() || block.endOffset() <= offset) {
           continue;
         }
-        if (block.lastTimestampMs() >= timestampMs) {
+        if (!isOlder.test(block)) {
           for (RecordBatch batch : object.readBlocks(List.of(block)).getFirst()) {
-            if (batch.getTimestampMs() < timestampMs) {
-              olderEndOffset = Math.max(olderEndOffset, batch.getEndOffset());
+            if (reachesTime(batch, key)) {
+              break;
             }
+            olderEndOffset = Math.max(olderEndOffset, batch.getEndOffset());
           }
           return Math.min(olderEndOffset, range.toOffset());
         }
@@ -43,6 +53,17 @@ final class IndexSearches {
       offset = object.getEnd().offset();
     }
     return Math.min(olderEndOffset, range.toOffset());
+  }
+
+  private static boolean reachesTime(RecordBatch batch, TimeSearchKey key) {
+    byte[] bytes = batch.getBytes();
+    long timestampMs = batch.getTimestampMs();
+    for (int index = RecordBatch.HEADER_BYTES;
+        key.includesProducerTimestamps() && index < bytes.length;
+        index += EntryFormat.getEntryLength(bytes, index)) {
+      timestampMs = Math.max(timestampMs, EntryFormat.getProducerTimestampMs(bytes, index));
+    }
+    return timestampMs >= key.timestampMs();
   }
 
   /** See {@link ArchiveSource#listEpochs}. */

@@ -141,12 +141,12 @@ public final class LogUploader {
     StoredHistory history = archive.getHistory();
     ArchiveObject last = archive.findLastObject();
     ChainEnd lastEnd =
-        last == null ? new ChainEnd(history.startOffset(), Digests.NONE, 0) : last.getEnd();
+        last == null ? new ChainEnd(history.startOffset(), Digests.NONE) : last.getEnd();
     // Whoever stored the history has verified the objects below its fork.
     ChainEnd end =
         status.confirmed()
-            ? new ChainEnd(status.archivedOffset(), status.digest(), 0)
-            : new ChainEnd(history.forkOffset(), history.parentDigest(), 0);
+            ? new ChainEnd(status.archivedOffset(), status.digest())
+            : new ChainEnd(history.forkOffset(), history.parentDigest());
     if (lastEnd.offset() < end.offset()) {
       throw archive.createMissingFailure(lastEnd.offset());
     }

@@ -1,6 +1,7 @@
 package io.chainlog.replication.read;
 
 import io.chainlog.cluster.archive.ArchiveResult;
+import io.chainlog.cluster.archive.TimeSearchKey;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
@@ -75,14 +76,16 @@ final class ArchiveQueries {
                         .toList())));
   }
 
-  void findTimestamp(ClientConnection connection, Request.FindTimestamp query) {
+  /** {@code storedOffset} is the answer among the replica's own entries. */
+  void findTimestamp(ClientConnection connection, Request.FindTimestamp query, long storedOffset) {
     long startOffset = services.bounds().getStartOffset();
     archive.findTrimmedTimestamp(
-        query.timestampMs(),
+        new TimeSearchKey(query.timestampMs(), query.includesProducerTimestamps()),
         handleResult(
             connection,
             query,
-            offset -> {
+            trimmedOffset -> {
+              long offset = trimmedOffset < 0 ? storedOffset : trimmedOffset;
               if (offset <= startOffset && startOffset > services.bounds().getFirstOffset()) {
                 refusals.refuseTrimmedTime(connection, query);
               } else {

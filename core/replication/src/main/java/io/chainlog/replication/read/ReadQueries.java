@@ -273,9 +273,9 @@ final class ReadQueries {
         offset -> {
           diskQueryCount--;
           if (offset >= 0
-              && isTimeTrimmed(query.timestampMs(), offset)
+              && (query.includesProducerTimestamps() || isTimeTrimmed(query.timestampMs(), offset))
               && bounds.getStartOffset() < log.getStartOffset()) {
-            archiveQueries.findTimestamp(connection, query);
+            archiveQueries.findTimestamp(connection, query, offset);
           } else if (offset < 0
               || (isTimeTrimmed(query.timestampMs(), offset) && log.isTrimBoundaryPending())) {
             refusals.refuseTemporarily(connection, query.correlationId(), ErrorCode.NOT_SERVING);

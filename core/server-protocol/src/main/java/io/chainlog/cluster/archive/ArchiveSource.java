@@ -22,13 +22,13 @@ public interface ArchiveSource {
       Consumer<ArchiveResult<List<RecordBatch>>> callback);
 
   /**
-   * Finds the first batch of {@code range} with {@code timestampMs} or a later time, or the gap
+   * Finds the first batch of {@code range} with the time of {@code key} or a later one, or the gap
    * just before it. Without one, the result is the end of {@code range}.
    */
   void findTimestamp(
       ArchiveReference log,
       OffsetRange range,
-      long timestampMs,
+      TimeSearchKey key,
       Consumer<ArchiveResult<Long>> callback);
 
   /** Finds the offset of a request in {@code range}, or -1. It skips corrupt objects. */

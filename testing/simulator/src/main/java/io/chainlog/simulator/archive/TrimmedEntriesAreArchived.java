@@ -42,7 +42,7 @@ final class TrimmedEntriesAreArchived {
     for (long historyId : location.listHistoryIds(store)) {
       try {
         ArchivedLog archive = ArchivedLog.openHistory(store, location, historyId);
-        ChainEnd end = new ChainEnd(0, Digests.NONE, 0);
+        ChainEnd end = new ChainEnd(0, Digests.NONE);
         while (end.offset() < trimOffset) {
           ArchiveObject object = archive.getSuccessor(end);
           checkObject(object, log);

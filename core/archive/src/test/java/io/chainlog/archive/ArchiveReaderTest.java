@@ -1,0 +1,205 @@
+package io.chainlog.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.archive.format.ObjectName;
+import io.chainlog.archive.serve.ArchiveExecutor;
+import io.chainlog.archive.serve.ArchiveReader;
+import io.chainlog.archive.store.MemoryObjectStore;
+import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.archive.upload.LogUploader;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.archive.ArchiveReference;
+import io.chainlog.cluster.archive.ArchiveResult;
+import io.chainlog.cluster.archive.TimeSearchKey;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.testkit.ManualScheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** A node's reader, whose tasks run when the test says so. */
+class ArchiveReaderTest extends ArchiveFixture implements ArchiveExecutor {
+  private static final ArchiveReference REFERENCE =
+      new ArchiveReference("s3://bucket", "events", 7, 0, 1);
+  private static final int MAX_BYTES = 16 << 20;
+
+  private final ManualScheduler scheduler = new ManualScheduler();
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final ArchiveReader reader = new ArchiveReader(this, scheduler, MAX_BYTES);
+
+  @Override
+  public <T> void submitTask(
+      String url, Function<ObjectStore, T> task, Consumer<ArchiveResult<T>> callback) {
+    tasks.add(() -> callback.accept(ArchiveExecutor.runTask(() -> task.apply(store))));
+  }
+
+  @Test
+  void prefetchesForASequentialReaderAndReadsEachByteOnce() {
+    log.objectBytes = LogUploader.DEFAULT_OBJECT_BYTES;
+    for (int index = 0; index < 400; index++) {
+      log.appendBatch(100, _ -> "key", 1000);
+    }
+    log.uploadAll(store);
+    long uploadBytes = store.getReadByteCount();
+    var batches = new ArrayList<RecordBatch>();
+    int waitCount = 0;
+
+    for (long offset = 0; offset < log.getEndOffset(); offset = batches.getLast().getEndOffset()) {
+      var results = new ArrayList<ArchiveResult<List<RecordBatch>>>();
+      reader.readBatches(
+          REFERENCE, new OffsetRange(offset, log.getEndOffset()), 300_000, results::add);
+      waitCount += results.isEmpty() ? 1 : 0;
+      runTasks();
+      batches.addAll(getValue(results.getFirst()));
+    }
+
+    assertThat(batches).isEqualTo(log.batches);
+    assertThat(waitCount).isEqualTo(2);
+    assertThat(store.getReadByteCount() - uploadBytes).isLessThan(uploadBytes * 11 / 10);
+  }
+
+  @Test
+  void servesNoObjectOfAnotherCopyOfTheLog() {
+    log.appendBatches(100);
+    var other = new ModelLog();
+    var otherStore = new MemoryObjectStore();
+    other.batches.addAll(log.batches.subList(0, 1));
+    other.appendBatches(299);
+    other.uploadAll(otherStore);
+    log.appendBatches(200);
+    log.uploadAll(store);
+    ObjectName name = listNames(1).get(2);
+    replaceObject(name.formatKey(), _ -> otherStore.deleteObject(name.formatKey()));
+
+    assertThat(readBatch(name.firstOffset()))
+        .asString()
+        .contains("isCorrupt=true", name.formatKey(), "foreign");
+    assertThat(getValue(readBatch(0))).containsExactly(log.batches.getFirst());
+  }
+
+  @Test
+  void findsEachTimeAndAProducerTimestampThatIsAhead() {
+    log.appendBatches(150);
+    log.producerTimestampMs = 9_000_000;
+    log.appendBatches(1);
+    log.producerTimestampMs = 5;
+    log.appendBatches(50);
+    log.appendGap(10);
+    log.appendBatches(200);
+    log.uploadAll(store);
+
+    long expectedOffset = 0;
+    for (RecordBatch batch : log.batches) {
+      if (!batch.isGap()) {
+        assertThat(findTimestamp(batch.getTimestampMs(), false)).isEqualTo(expectedOffset);
+        expectedOffset = batch.getEndOffset();
+      }
+    }
+    assertThat(findTimestamp(9_000_000, false)).isEqualTo(log.getEndOffset());
+    assertThat(findTimestamp(9_000_000, true)).isEqualTo(450);
+    assertThat(findTimestamp(9_000_001, true)).isEqualTo(log.getEndOffset());
+  }
+
+  @Test
+  void findsARisingRequestIdInFewObjects() {
+    log.objectBytes = 1000;
+    log.appendBatches(1000);
+    log.uploadAll(store);
+    long uploadBytes = store.getReadByteCount();
+
+    assertThat(getValue(findRequest("client-1", 301))).isEqualTo(301);
+    assertThat(store.getReadByteCount() - uploadBytes).isLessThan(uploadBytes / 50);
+    for (int offset = 0; offset < 3000; offset += 7) {
+      assertThat(getValue(findRequest("client-" + offset % 3, offset))).isEqualTo(offset);
+    }
+  }
+
+  @Test
+  void scansInStepsForARequestIdThatIsOutOfOrder() {
+    log.objectBytes = 1000;
+    log.nextRequestId = 5000;
+    log.appendBatches(1);
+    log.nextRequestId = 3;
+    log.appendBatches(200);
+    log.uploadAll(store);
+
+    assertThat(findRequest("client-1", 5001)).asString().contains("continues");
+    assertThat(finishSearch("client-1", 5001)).isEqualTo(1);
+    assertThat(finishSearch("client-1", 5002)).isEqualTo(-1);
+  }
+
+  @Test
+  void listsTheEpochsAroundAMissingObject() {
+    var expected = new ArrayList<LogPosition>();
+    for (long epoch : List.of(1, 2, 5, 9)) {
+      log.historyId = epoch;
+      expected.add(new LogPosition(epoch, log.getEndOffset()));
+      log.appendBatches(epoch == 2 ? 1 : 200);
+    }
+    log.historyId = 1;
+    log.uploadAll(store);
+    store.deleteObject(openLog().getObject(900).getName().formatKey());
+
+    assertThat(
+            getValue(
+                this.<List<LogPosition>>awaitResult(
+                    callback -> reader.listEpochs(REFERENCE, getRange(), callback))))
+        .isEqualTo(expected);
+  }
+
+  private OffsetRange getRange() {
+    return new OffsetRange(0, log.getEndOffset());
+  }
+
+  private ArchiveResult<List<RecordBatch>> readBatch(long offset) {
+    return awaitResult(
+        callback ->
+            reader.readBatches(REFERENCE, new OffsetRange(offset, offset + 1), 1, callback));
+  }
+
+  private long findTimestamp(long timestampMs, boolean includesProducerTimestamps) {
+    var key = new TimeSearchKey(timestampMs, includesProducerTimestamps);
+    return getValue(
+        this.<Long>awaitResult(
+            callback -> reader.findTimestamp(REFERENCE, getRange(), key, callback)));
+  }
+
+  private ArchiveResult<Long> findRequest(String clientId, long requestId) {
+    return awaitResult(
+        callback ->
+            reader.findRequest(
+                REFERENCE, getRange(), clientId.getBytes(UTF_8), requestId, callback));
+  }
+
+  private long finishSearch(String clientId, long requestId) {
+    for (int step = 0; step < 20; step++) {
+      findRequest(clientId, requestId);
+    }
+    return getValue(findRequest(clientId, requestId));
+  }
+
+  private <T> ArchiveResult<T> awaitResult(Consumer<Consumer<ArchiveResult<T>>> call) {
+    var results = new ArrayList<ArchiveResult<T>>();
+    call.accept(results::add);
+    runTasks();
+    assertThat(results).hasSize(1);
+    return results.getFirst();
+  }
+
+  private void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  private static <T> T getValue(ArchiveResult<T> result) {
+    assertThat(result).isInstanceOf(ArchiveResult.Success.class);
+    return ((ArchiveResult.Success<T>) result).value();
+  }
+}
