@@ -22,10 +22,10 @@ final class AssignmentPlanner {
 
   /** Returns a new device's assignment, or null if no gateway is available. */
   @Nullable GatewayAssignment planFirstAssignment(int seed) {
-    int primary = findPreferredNumber(seed, GatewayAssignment.NO_GATEWAY);
+    int primary = choosePrimary(seed);
     return primary == GatewayAssignment.NO_GATEWAY
         ? null
-        : new GatewayAssignment(0, seed, primary, findPreferredNumber(seed, primary));
+        : new GatewayAssignment(0, seed, primary, chooseSpare(seed, primary));
   }
 
   /** Returns the replacement of an assignment with an unavailable gateway, or null. */
@@ -36,7 +36,7 @@ final class AssignmentPlanner {
       boolean isResponsible = local == current.primary() || local == current.spare();
       int spare =
           isResponsible && !hasSpare
-              ? findPreferredNumber(current.seed(), current.primary())
+              ? chooseSpare(current.seed(), current.primary())
               : GatewayAssignment.NO_GATEWAY;
       return spare == GatewayAssignment.NO_GATEWAY
           ? null
@@ -45,13 +45,10 @@ final class AssignmentPlanner {
     if (hasSpare && local != current.spare() && local != current.primary()) {
       return null;
     }
-    int primary =
-        hasSpare
-            ? current.spare()
-            : findPreferredNumber(current.seed(), GatewayAssignment.NO_GATEWAY);
+    int primary = hasSpare ? current.spare() : choosePrimary(current.seed());
     return primary == GatewayAssignment.NO_GATEWAY
         ? null
-        : current.moveTo(primary, findPreferredNumber(current.seed(), primary));
+        : current.moveTo(primary, chooseSpare(current.seed(), primary));
   }
 
   /** Returns the assignment in which the spare, if it is available, is the primary. */
@@ -75,7 +72,8 @@ final class AssignmentPlanner {
     }
     int seed = current.seed();
     if (local == primary) {
-      PeerGateways.Peer spare = peers.findPreferredPeer(seed, peer -> peer != local);
+      PeerGateways.Peer preferred = peers.findPreferredPeer(seed, _ -> true);
+      PeerGateways.Peer spare = preferred == local ? findSpare(seed, local) : preferred;
       return spare == null
               || spare.getNumber() == current.spare()
               || !spare.isAvailableSince(limitNanos)
@@ -103,9 +101,22 @@ final class AssignmentPlanner {
         .toList();
   }
 
-  private int findPreferredNumber(int seed, int excludedNumber) {
-    PeerGateways.Peer peer =
-        peers.findPreferredPeer(seed, candidate -> candidate.getNumber() != excludedNumber);
+  private int choosePrimary(int seed) {
+    return getNumber(peers.findPreferredPeer(seed, _ -> true));
+  }
+
+  private int chooseSpare(int seed, int primary) {
+    return getNumber(findSpare(seed, Objects.requireNonNull(peers.findPeer(primary))));
+  }
+
+  /** Prefers another site, so that the loss of a site leaves each device a gateway. */
+  private PeerGateways.@Nullable Peer findSpare(int seed, PeerGateways.Peer primary) {
+    PeerGateways.Peer remote =
+        peers.findPreferredPeer(seed, peer -> !peer.getSite().equals(primary.getSite()));
+    return remote != null ? remote : peers.findPreferredPeer(seed, peer -> peer != primary);
+  }
+
+  private static int getNumber(PeerGateways.@Nullable Peer peer) {
     return peer == null ? GatewayAssignment.NO_GATEWAY : peer.getNumber();
   }
 }

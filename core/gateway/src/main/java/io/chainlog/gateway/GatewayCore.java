@@ -40,9 +40,6 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayCore {
   private static final int MAINTENANCE_TICK_COUNT = 100;
 
-  /** Longer than a failover, so a head that is still listed is unreachable only from here. */
-  private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
   private static final long HEALTHY_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final GatewayContext context;
@@ -294,7 +291,9 @@ public final class GatewayCore {
   private @Nullable LogForwarder findLog(int logId) {
     LogForwarder log = logs.get(logId);
     if (log == null && table.findChain(logId) != null) {
-      log = new LogForwarder(context, nodes, logId, () -> haveRoutesChanged = true);
+      log =
+          new LogForwarder(
+              context, nodes, logId, () -> haveRoutesChanged = true, announcer::handOverDevice);
       logs.put(logId, log);
       log.getChain().renewPolls();
     }
@@ -348,9 +347,6 @@ public final class GatewayCore {
     }
     for (LogForwarder log : logs.values()) {
       log.handleTick(nowNanos);
-      if (log.getUnreachableNanos() >= HANDOVER_NANOS && maintenanceIndex % 10 == 0) {
-        log.streamWaitingDevices().forEach(announcer::handOverDevice);
-      }
       if (log.getChain().getLogId() % MAINTENANCE_TICK_COUNT == maintenanceIndex) {
         log.expireAppends(nowNanos);
         log.getChain().renewPolls();

@@ -103,23 +103,42 @@ final class LogChain {
     }
   }
 
-  /** Tells the first responsive follower that the head has not answered for {@code waitedNanos}. */
+  /** Tells a follower that the head has not answered for {@code waitedNanos}. */
   void reportSilentHead(long waitedNanos, boolean isConnected) {
+    Uplink follower = findResponsiveFollower();
+    if (follower != null) {
+      follower.sendRequest(
+          new Request.ReportLateAppend(
+              // No handler has a negative id, and a refusal of id 0 would close the link.
+              -1,
+              route.logId(),
+              route.addresses().getFirst(),
+              (int) Math.min(TimeUnit.NANOSECONDS.toMillis(waitedNanos), Integer.MAX_VALUE),
+              isConnected));
+    }
+  }
+
+  /** Runs {@code action} if a follower passes its read barrier, which every member must answer. */
+  void confirmAllMembers(Runnable action) {
+    Uplink follower = findResponsiveFollower();
+    if (follower != null) {
+      follower.sendQuery(
+          id -> new Request.GetOffsetRange(id, route.logId()),
+          response -> {
+            if (response instanceof Response.OffsetRange) {
+              action.run();
+            }
+          });
+    }
+  }
+
+  private @Nullable Uplink findResponsiveFollower() {
     for (int index = 1; index < route.addresses().size(); index++) {
       NodeLink follower = findMember(index);
       if (follower != null && follower.isResponsive()) {
-        follower
-            .getAppendLink()
-            .sendRequest(
-                new Request.ReportLateAppend(
-                    // No handler has a negative id, and a refusal of id 0 would close the link.
-                    -1,
-                    route.logId(),
-                    route.addresses().getFirst(),
-                    (int) Math.min(TimeUnit.NANOSECONDS.toMillis(waitedNanos), Integer.MAX_VALUE),
-                    isConnected));
-        return;
+        return follower.getAppendLink();
       }
     }
+    return null;
   }
 }

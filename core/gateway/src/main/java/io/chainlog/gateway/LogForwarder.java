@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Forwards the appends of one log to its head, within the head's credit, and to each next head. */
@@ -26,8 +26,12 @@ final class LogForwarder {
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
   private static final long MAX_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Longer than the pauses that a chain tolerates without replacing its head. */
+  private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
   private final GatewayContext context;
   private final LogChain chain;
+  private final Consumer<ClientConnection> handover;
 
   /** Oldest first, which is the order of the repeats. */
   private final Map<RelayStream.Key, RelayStream> streams = new LinkedHashMap<>();
@@ -53,7 +57,14 @@ final class LogForwarder {
 
   private long reportedNanos;
 
-  LogForwarder(GatewayContext context, NodeLinks nodes, int logId, Runnable routeListener) {
+  /** {@code handover} moves a device to its spare gateway. */
+  LogForwarder(
+      GatewayContext context,
+      NodeLinks nodes,
+      int logId,
+      Runnable routeListener,
+      Consumer<ClientConnection> handover) {
+    this.handover = handover;
     this.context = context;
     this.chain =
         new LogChain(
@@ -70,20 +81,12 @@ final class LogForwarder {
     return chain;
   }
 
-  long getUnreachableNanos() {
-    return unreachableNanos;
-  }
-
   /** Returns whether an append would be answered about as fast as usual. */
   boolean isHealthy(long maxWaitNanos, long nowNanos) {
     return head != null
         && head.isResponsive()
         && retryCount == 0
         && (streams.isEmpty() || nowNanos - progressNanos < maxWaitNanos);
-  }
-
-  Stream<ClientConnection> streamWaitingDevices() {
-    return streams.keySet().stream().map(RelayStream.Key::device);
   }
 
   void handleAppend(ClientConnection device, AppendView append) {
@@ -139,6 +142,7 @@ final class LogForwarder {
   /** Called by {@code stream} after it has handled {@code response}. */
   void handleResponse(RelayStream stream, Response response, boolean concernsRoute) {
     progressNanos = context.getNowNanos();
+    unreachableNanos = 0;
     updateStream(stream);
     if (concernsRoute) {
       lastRefusal = response instanceof Response.Refused refusal ? refusal.message() : "";
@@ -247,6 +251,16 @@ final class LogForwarder {
     if (unreachableNanos - reportedNanos >= Math.min(reportedNanos, MAX_REPORT_INTERVAL_NANOS)) {
       reportedNanos = unreachableNanos;
       chain.reportSilentHead(unreachableNanos + LATE_NANOS, link.isUsable());
+      if (unreachableNanos >= HANDOVER_NANOS) {
+        chain.confirmAllMembers(this::handOverDevices);
+      }
+    }
+  }
+
+  /** The head works, so only this gateway's link to it has failed. */
+  private void handOverDevices() {
+    if (unreachableNanos >= HANDOVER_NANOS) {
+      streams.keySet().forEach(key -> handover.accept(key.device()));
     }
   }
 

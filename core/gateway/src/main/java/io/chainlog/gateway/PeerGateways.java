@@ -45,8 +45,8 @@ final class PeerGateways {
       return descriptor.clientAddress();
     }
 
-    boolean isAvailable() {
-      return isAvailable;
+    String getSite() {
+      return descriptor.site();
     }
 
     boolean isAvailableSince(long limitNanos) {

@@ -9,6 +9,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A gateway's successive connections to one address: reconnection, correlation of responses,
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Silence is counted in ticks, so a pause of this process is not attributed to the peer.
  */
 final class Uplink {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Uplink.class);
   private static final long RECONNECT_BASE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long RECONNECT_MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long IDLE_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -26,6 +29,9 @@ final class Uplink {
   private static final long FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private static final int FLUSH_THRESHOLD_BYTES = 64 << 10;
+
+  /** By then a restart would have ended, and the backoff is at its maximum. */
+  private static final int LOGGED_FAILURE_COUNT = 10;
 
   /** The user of a link. */
   interface Owner {
@@ -241,6 +247,9 @@ final class Uplink {
     reconnectNanos =
         context.getNowNanos()
             + context.environment.random().nextLong(maxDelayNanos / 2, maxDelayNanos);
+    if (failureCount == LOGGED_FAILURE_COUNT) {
+      LOGGER.warn("cannot connect to {}: {}", address, lastFailure);
+    }
     handlers.clear();
     isProbePending = false;
     silenceNanos = 0;

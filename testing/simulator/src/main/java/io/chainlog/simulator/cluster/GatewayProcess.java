@@ -47,7 +47,7 @@ public final class GatewayProcess implements TableFollower.Driver {
             "",
             "",
             address,
-            "",
+            gateway.getSiteLabel(),
             ClusterVersion.LATEST);
     follower = new TableFollower(descriptor, cluster.getControllerAddresses(), runtime, this);
     core =

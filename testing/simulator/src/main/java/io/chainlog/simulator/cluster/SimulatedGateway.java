@@ -1,6 +1,7 @@
 package io.chainlog.simulator.cluster;
 
 import io.chainlog.gateway.GatewayCounts;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,12 @@ public final class SimulatedGateway {
 
   public String getName() {
     return name;
+  }
+
+  /** Returns the label that it registers. The faults of a site do not include its gateways. */
+  public String getSiteLabel() {
+    List<String> sites = cluster.getSites();
+    return sites.isEmpty() ? "" : sites.get(cluster.getGateways().indexOf(this) % sites.size());
   }
 
   public boolean isPowered() {

@@ -10,6 +10,8 @@ import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedController;
+import io.chainlog.simulator.cluster.SimulatedGateway;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.ClientMachine;
@@ -17,6 +19,8 @@ import io.chainlog.simulator.workload.Fleet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -59,6 +63,41 @@ class GatewayFailoverScenarioTest extends GatewayScenario {
     assertThat(period.epochCount()).isPositive();
     assertThat(period.resendCount()).isZero();
     assertThat(period.connectionCount()).isZero();
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsTheDevicesWhileNoGatewayReachesTheHead() {
+    startFleet();
+    cluster.getConsensus().getControllers().forEach(SimulatedController::pauseProcess);
+    getMembers().getFirst().pauseProcess();
+
+    assertThat(fleet.runLoad(APPENDS_PER_SECOND, 2_000).resendCount()).isZero();
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void choosesEachSpareInAnotherSite() {
+    cluster = new SimulatedCluster(loop, ClusterShape.createSingleLogShape(3));
+    cluster.setSites(List.of("east", "west", "north"));
+    startCluster();
+    startGateways(6);
+    Map<String, String> sitesByAddress =
+        cluster.getGateways().stream()
+            .collect(
+                Collectors.toMap(
+                    each -> SimulatedCluster.formatAddress(each.getName()),
+                    SimulatedGateway::getSiteLabel));
+    for (int index = 0; index < 30; index++) {
+      client.closeConnection(gateway.getName());
+      var answer =
+          (Response.Route)
+              waitForResponse(
+                  client.sendRequest(gateway.getName(), id -> new Request.GetRoute(id, LOG_ID)));
+
+      assertThat(answer.route().addresses())
+          .map(sitesByAddress::get)
+          .hasSize(2)
+          .doesNotHaveDuplicates();
+    }
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
@@ -111,7 +150,7 @@ class GatewayFailoverScenarioTest extends GatewayScenario {
     runFault(fault, MAX_WAIT_MS);
   }
 
-  @RepeatedTest(SEED_COUNT)
+  @RepeatedTest(LOAD_SEED_COUNT)
   void letsASlowUploadFinish() {
     startChain(3);
     startGateways(2);
@@ -125,6 +164,7 @@ class GatewayFailoverScenarioTest extends GatewayScenario {
     runFor(20_000);
 
     assertThat(results).hasSize(2).allMatch(AppendResult::isAcknowledged);
+    assertThat(results.getLast().attemptCount()).isLessThanOrEqualTo(3);
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
@@ -147,7 +187,7 @@ class GatewayFailoverScenarioTest extends GatewayScenario {
             network.blockMessages(
                 Network.matchLink(gateway.getName(), getMembers().getFirst().getName()));
 
-    assertThat(runFault(fault, 700).epochCount()).isZero();
+    assertThat(runFault(fault, MAX_WAIT_MS).epochCount()).isZero();
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
