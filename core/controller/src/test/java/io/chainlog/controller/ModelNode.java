@@ -10,6 +10,7 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
@@ -83,6 +84,7 @@ final class ModelNode implements PollConnection {
   CopyProgress.Blocker copyBlocker = CopyProgress.Blocker.NONE;
   long copyBytesPerSecond = 1L << 30;
   long capacityBytes = 1L << 50;
+  NodeUtilization utilization = NodeUtilization.UNKNOWN;
   int extraDelayMs;
   boolean busy = true;
 
@@ -423,6 +425,7 @@ final class ModelNode implements PollConnection {
         clockSteady,
         site,
         supportedVersions,
-        stoppedIncarnations);
+        stoppedIncarnations,
+        utilization);
   }
 }

@@ -1,5 +1,6 @@
 package io.chainlog.cluster;
 
+import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,8 @@ public record Poll(
     boolean clockSteady,
     String site,
     VersionRange supportedVersions,
-    List<Long> stoppedIncarnations) {
+    List<Long> stoppedIncarnations,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) NodeUtilization utilization) {
   /** The part of {@code freeDiskBytes} that a node keeps for appends in flight and compaction. */
   public static final long RESERVED_DISK_BYTES = 1L << 30;
 
@@ -77,7 +79,8 @@ public record Poll(
         clockSteady,
         site,
         supportedVersions,
-        stoppedIncarnations);
+        stoppedIncarnations,
+        utilization);
   }
 
   /** Returns whether {@code process} has ended, and the sender has all that it acknowledged. */

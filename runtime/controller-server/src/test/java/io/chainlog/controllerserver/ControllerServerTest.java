@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.TableStamp;
@@ -162,7 +163,8 @@ class ControllerServerTest {
                   false,
                   "",
                   VersionRange.THIS_RELEASE,
-                  List.of())));
+                  List.of(),
+                  NodeUtilization.UNKNOWN)));
       while (true) {
         var reply = (ControlMessage.PollResponse) client.receiveMessage();
         var accepted = (PollReply.Accepted) reply.reply();

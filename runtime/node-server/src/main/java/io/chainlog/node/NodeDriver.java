@@ -4,6 +4,7 @@ import io.chainlog.archive.serve.ArchiveReader;
 import io.chainlog.archiver.ThreadedArchiveExecutor;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
@@ -20,6 +21,7 @@ import io.chainlog.node.runtime.NodeConfig;
 import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.node.runtime.NodeRuntime;
 import io.chainlog.protocol.Scheduler;
+import io.chainlog.node.runtime.UtilizationSampler;
 import io.chainlog.replication.CatalogFile;
 import io.chainlog.replication.node.NodeCore;
 import io.chainlog.replication.node.NodeEnvironment;
@@ -38,6 +40,7 @@ final class NodeDriver implements NodeEnvironment {
   private final PollSender pollSender;
   private final ClientListener clientListener;
   private final ClientDelayProbe delayProbe;
+  private final UtilizationSampler utilizationSampler;
   private final CredentialClock credentialClock;
   private final RelayRoutes relayRoutes;
 
@@ -48,6 +51,7 @@ final class NodeDriver implements NodeEnvironment {
       List<NodeLoop> clientLoops,
       long directoryFingerprint) {
     this.runtime = runtime;
+    utilizationSampler = new UtilizationSampler(runtime.backgroundLoop());
     credentialClock = runtime.sockets().getSecurity().getClock();
     credentialClock.distrustWallClock();
     NodeConfig config = runtime.config();
@@ -77,6 +81,7 @@ final class NodeDriver implements NodeEnvironment {
   /** Binds both ports before the first poll advertises them. */
   void startDriver() throws IOException {
     runtime.coreLoop().execute(core::startNode);
+    runtime.coreLoop().execute(utilizationSampler::startSampling);
     runtime.coreLoop().execute(delayProbe::probeNextLoop);
     clientListener.startListening();
     new PeerAcceptor(
@@ -139,6 +144,11 @@ final class NodeDriver implements NodeEnvironment {
   @Override
   public void sendPoll(String controllerAddress, Poll poll) {
     pollSender.sendPoll(controllerAddress, poll);
+  }
+
+  @Override
+  public NodeUtilization getUtilization() {
+    return utilizationSampler.getUtilization();
   }
 
   @Override

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.TableStamp;
@@ -109,7 +110,8 @@ class CrashDetectionTest {
               false,
               "",
               VersionRange.THIS_RELEASE,
-              List.of());
+              List.of(),
+              NodeUtilization.UNKNOWN);
       cluster.controller.getPolls().put("peer", poll);
       cluster.controller.publishChain(List.of("head", "peer"));
       while (sockets.size() < 3) {

@@ -9,6 +9,7 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
@@ -373,7 +374,8 @@ class LogPlannerTest {
             false,
             "",
             VersionRange.THIS_RELEASE,
-            List.of());
+            List.of(),
+            NodeUtilization.UNKNOWN);
     var node =
         new NodeView(
             NodeRecord.createNode(descriptor).withDraining(condition == Condition.DRAINING),

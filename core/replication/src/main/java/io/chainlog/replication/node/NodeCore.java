@@ -1,9 +1,11 @@
 package io.chainlog.replication.node;
 
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
@@ -393,7 +395,10 @@ public final class NodeCore {
         getClock().isWallClockSteady(),
         descriptor.site(),
         VersionRange.THIS_RELEASE,
-        shutdownTracker.getStoppedIncarnations());
+        shutdownTracker.getStoppedIncarnations(),
+        getTable().getClusterVersion() >= ClusterVersion.RELEASE_1_2
+            ? environment.getUtilization()
+            : NodeUtilization.UNKNOWN);
   }
 
   private void recordSync() {

@@ -2,6 +2,7 @@ package io.chainlog.replication.node;
 
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ShutdownRecord;
@@ -44,6 +45,11 @@ public interface NodeEnvironment {
   /** Returns the size of the heap, from which the {@link MemoryLimits} derive. */
   default long getMaxHeapBytes() {
     return Long.MAX_VALUE;
+  }
+
+  /** Returns the latest measurement of the node's processors. */
+  default NodeUtilization getUtilization() {
+    return NodeUtilization.UNKNOWN;
   }
 
   /** Returns the lower bound of the failure detector's timeout. */

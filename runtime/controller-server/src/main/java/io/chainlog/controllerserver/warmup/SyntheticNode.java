@@ -8,6 +8,7 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
@@ -72,7 +73,8 @@ public final class SyntheticNode {
         false,
         "",
         VersionRange.THIS_RELEASE,
-        List.of());
+        List.of(),
+        NodeUtilization.UNKNOWN);
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */

@@ -22,6 +22,10 @@ public record CostModel(
     return new CostModel(coreCount, 360_000, 20_000, 20_000, 2_000, 6_000);
   }
 
+  CostModel withCoreCount(int count) {
+    return new CostModel(count, handshakeNanos, readNanos, writeNanos, taskNanos, entryNanos);
+  }
+
   /** A slower machine saturates at a lower rate, which takes fewer events to simulate. */
   public CostModel multiplyCosts(int factor) {
     return new CostModel(

@@ -1,8 +1,10 @@
 package io.chainlog.simulator.cluster;
 
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.Request;
+import io.chainlog.replication.metrics.UtilizationMeter;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Processor;
 import io.chainlog.simulator.runtime.SimulatedProcess;
@@ -23,6 +25,8 @@ final class CostedThreads implements NodeThreads {
   /** The least time between two flushes of a busy core thread. */
   private static final long FLUSH_INTERVAL_NANOS = 400_000;
 
+  private static final long COMPETING_TASK_NANOS = 1_000_000;
+
   private record Input(long costNanos, Runnable handler) {}
 
   private final EventLoop loop;
@@ -35,6 +39,8 @@ final class CostedThreads implements NodeThreads {
   private final Processor.SimulatedThread handshakeThread;
   private final ArrayDeque<Input> decodedRequests = new ArrayDeque<>();
   private final Set<Object> writtenPeerSockets = new HashSet<>();
+  private final UtilizationMeter meter;
+  private NodeUtilization utilization = NodeUtilization.UNKNOWN;
   private boolean isChunkQueued;
   private boolean isFlushQueued;
   private boolean isFlushDue;
@@ -50,6 +56,8 @@ final class CostedThreads implements NodeThreads {
     clientLoop = processor.createThread();
     handshakeThread = processor.createThread();
     runtime.setFlushHandler(this::handleStepEnd);
+    meter = new UtilizationMeter(costs.coreCount());
+    sampleUtilization();
   }
 
   @Override
@@ -81,7 +89,17 @@ final class CostedThreads implements NodeThreads {
 
   @Override
   public long getBusyNanos() {
-    return processor.getBusyNanos();
+    return coreThread.getBusyNanos() + clientLoop.getBusyNanos() + handshakeThread.getBusyNanos();
+  }
+
+  @Override
+  public NodeUtilization getUtilization() {
+    return utilization;
+  }
+
+  @Override
+  public void startCompetingThread() {
+    runCompetingTask(processor.createThread());
   }
 
   @Override
@@ -97,6 +115,26 @@ final class CostedThreads implements NodeThreads {
   @Override
   public void schedule(long delayNanos, Runnable task) {
     runtime.schedule(delayNanos, () -> submitTask(task));
+  }
+
+  private void runCompetingTask(Processor.SimulatedThread thread) {
+    if (runtime.isAlive()) {
+      thread.submitTask(COMPETING_TASK_NANOS, () -> runCompetingTask(thread));
+    }
+  }
+
+  private void sampleUtilization() {
+    long nowNanos = loop.getNowNanos();
+    utilization =
+        meter.recordSample(
+            new UtilizationMeter.Sample(
+                nowNanos,
+                getBusyNanos(),
+                costs.coreCount() * nowNanos - processor.getBusyNanos(),
+                coreThread.getBusyNanos()));
+    if (runtime.isAlive()) {
+      loop.schedule(UtilizationMeter.SAMPLE_INTERVAL_NANOS, this::sampleUtilization);
+    }
   }
 
   private void runOnCore(long costNanos, Runnable task) {

@@ -1,5 +1,6 @@
 package io.chainlog.simulator.cluster;
 
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.Request;
 import io.chainlog.simulator.runtime.SimulatedProcess;
@@ -34,6 +35,16 @@ final class InstantThreads implements NodeThreads, NodeThreads.ClientSocket {
   @Override
   public long getBusyNanos() {
     return 0;
+  }
+
+  @Override
+  public NodeUtilization getUtilization() {
+    return NodeUtilization.UNKNOWN;
+  }
+
+  @Override
+  public void startCompetingThread() {
+    throw new IllegalStateException("a competing thread needs a CostModel");
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.chainlog.archive.serve.ArchiveReader;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ShutdownRecord;
@@ -82,7 +83,11 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
     threads =
         costs == null
             ? new InstantThreads(runtime, this::flushOutput)
-            : new CostedThreads(cluster.getLoop(), runtime, costs, this::flushOutput);
+            : new CostedThreads(
+                cluster.getLoop(),
+                runtime,
+                costs.withCoreCount(cluster.getCoreCount(name)),
+                this::flushOutput);
     core =
         new NodeCore(
             descriptor,
@@ -138,6 +143,16 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
   /** Returns the processor time that the process has used under a {@link CostModel}. */
   public long getBusyNanos() {
     return threads.getBusyNanos();
+  }
+
+  /** Lets another program keep one core busy until this process ends. */
+  public void startCompetingThread() {
+    threads.startCompetingThread();
+  }
+
+  @Override
+  public NodeUtilization getUtilization() {
+    return threads.getUtilization();
   }
 
   NodeThreads.ClientSocket acceptConnection() {

@@ -1,5 +1,6 @@
 package io.chainlog.simulator.cluster;
 
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Scheduler;
@@ -29,4 +30,9 @@ interface NodeThreads extends Scheduler {
 
   /** Returns the processor time that the process has used. */
   long getBusyNanos();
+
+  NodeUtilization getUtilization();
+
+  /** Starts a thread of another program, which keeps one core busy. */
+  void startCompetingThread();
 }

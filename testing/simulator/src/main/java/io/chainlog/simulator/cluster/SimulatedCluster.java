@@ -50,6 +50,7 @@ public final class SimulatedCluster {
   private ClusterShape shape;
   private long tableVersion;
   private long gatewayHeldBytes = 64 << 20;
+  private final Map<String, Integer> coreCounts = new HashMap<>();
   private @Nullable CostModel costModel;
   private @Nullable StorageOptions storageOptions;
   private long reservationStep = OffsetReservation.DEFAULT_STEP;
@@ -183,6 +184,15 @@ public final class SimulatedCluster {
   /** Makes the node processes that start afterwards pay for their work. By default it is free. */
   public void setCostModel(CostModel costModel) {
     this.costModel = costModel;
+  }
+
+  /** Gives the next processes of one node another number of cores than the cost model has. */
+  public void setCoreCount(String nodeName, int coreCount) {
+    coreCounts.put(nodeName, coreCount);
+  }
+
+  int getCoreCount(String nodeName) {
+    return coreCounts.getOrDefault(nodeName, Objects.requireNonNull(costModel).coreCount());
   }
 
   @Nullable CostModel findCostModel() {

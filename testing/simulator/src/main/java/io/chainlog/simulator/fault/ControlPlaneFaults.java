@@ -3,6 +3,7 @@ package io.chainlog.simulator.fault;
 import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.TableStamp;
@@ -127,7 +128,8 @@ final class ControlPlaneFaults {
             false,
             "",
             VersionRange.THIS_RELEASE,
-            List.of());
+            List.of(),
+            NodeUtilization.UNKNOWN);
     cluster
         .getConsensus()
         .getLeader()

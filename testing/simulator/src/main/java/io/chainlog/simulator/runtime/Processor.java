@@ -40,7 +40,13 @@ public final class Processor {
     /** Not empty exactly while the thread has a core or is in the run queue. */
     private final ArrayDeque<Task> tasks = new ArrayDeque<>();
 
+    private long threadBusyNanos;
+
     private SimulatedThread() {}
+
+    public long getBusyNanos() {
+      return threadBusyNanos;
+    }
 
     public void submitTask(long costNanos, Runnable effect) {
       tasks.add(new Task(costNanos, effect));
@@ -57,6 +63,7 @@ public final class Processor {
 
     private void finishTask(long usedSliceNanos) {
       busyNanos += tasks.element().costNanos();
+      threadBusyNanos += tasks.element().costNanos();
       tasks.element().effect().run();
       tasks.remove();
       if (!tasks.isEmpty() && usedSliceNanos < TIME_SLICE_NANOS) {

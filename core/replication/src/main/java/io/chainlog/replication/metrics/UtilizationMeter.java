@@ -1,0 +1,56 @@
+package io.chainlog.replication.metrics;
+
+import io.chainlog.cluster.NodeUtilization;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Turns cumulative processor times into exponential averages. */
+public final class UtilizationMeter {
+  public static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A burst of one second, such as a checkpoint or a compilation, must not look saturated. */
+  private static final long AVERAGING_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /**
+   * Totals since any fixed instant.
+   *
+   * @param idleNanos summed over the processors on which the process may run
+   */
+  public record Sample(long timeNanos, long processNanos, long idleNanos, long coreThreadNanos) {}
+
+  private final int coreCount;
+  private @Nullable Sample previous;
+  private double usedCores;
+  private double idleCores;
+  private double coreThreadCores;
+
+  public UtilizationMeter(int coreCount) {
+    this.coreCount = coreCount;
+    idleCores = coreCount;
+  }
+
+  /** Returns the averages with {@code sample}. They start from an idle node. */
+  public NodeUtilization recordSample(Sample sample) {
+    if (previous != null && sample.timeNanos() > previous.timeNanos()) {
+      double elapsedNanos = (double) (sample.timeNanos() - previous.timeNanos());
+      double weight = 1 - Math.exp(-elapsedNanos / AVERAGING_NANOS);
+      double used = (double) (sample.processNanos() - previous.processNanos()) / elapsedNanos;
+      // Under a container's quota, the process cannot use all idle processors.
+      double idle =
+          Math.min(
+              (double) (sample.idleNanos() - previous.idleNanos()) / elapsedNanos,
+              coreCount - used);
+      double coreThread =
+          (double) (sample.coreThreadNanos() - previous.coreThreadNanos()) / elapsedNanos;
+      usedCores += weight * (used - usedCores);
+      idleCores += weight * (Math.max(0, idle) - idleCores);
+      coreThreadCores += weight * (coreThread - coreThreadCores);
+    }
+    previous = sample;
+    return new NodeUtilization(
+        coreCount,
+        (int) (1000 * usedCores),
+        (int) (1000 * idleCores),
+        (int) (100 * coreThreadCores));
+  }
+}

@@ -1,0 +1,42 @@
+package io.chainlog.replication.metrics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.NodeUtilization;
+import org.junit.jupiter.api.Test;
+
+class UtilizationMeterTest {
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  @Test
+  void countsOtherProcessesAsUtilization() {
+    NodeUtilization utilization = measureFourCores(30, 1, 1);
+    assertThat(utilization.usedMillicores()).isBetween(990, 1000);
+    assertThat(utilization.computePercent()).isEqualTo(75);
+  }
+
+  @Test
+  void limitsIdleCoresToQuota() {
+    assertThat(measureFourCores(30, 3, 29).computePercent()).isEqualTo(75);
+  }
+
+  @Test
+  void dampsBurstOfOneSecond() {
+    assertThat(measureFourCores(1, 4, 0).computePercent()).isBetween(20, 35);
+  }
+
+  private static NodeUtilization measureFourCores(
+      int durationSeconds, int usedCores, int idleCores) {
+    var meter = new UtilizationMeter(4);
+    NodeUtilization utilization = NodeUtilization.UNKNOWN;
+    for (long timeNanos = 0;
+        timeNanos <= durationSeconds * SECOND_NANOS;
+        timeNanos += SECOND_NANOS) {
+      utilization =
+          meter.recordSample(
+              new UtilizationMeter.Sample(
+                  timeNanos, usedCores * timeNanos, idleCores * timeNanos, 0));
+    }
+    return utilization;
+  }
+}
