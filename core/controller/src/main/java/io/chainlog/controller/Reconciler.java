@@ -139,6 +139,7 @@ final class Reconciler {
     if (sweepTick == 0) {
       hasSweepEnded = true;
       sweepCount++;
+      observer.recordUtilizations(nowMs);
       idleLogs.removeIf(logId -> !state.hasLog(logId));
     }
   }
@@ -240,6 +241,7 @@ final class Reconciler {
             && change.cause() != null
             && change.cause().kind() == Reconfiguration.Kind.FAILURE) {
           changes.add(change);
+          placement.recordEpoch(state.getLog(logId), change.log());
         }
       }
     }
@@ -301,6 +303,7 @@ final class Reconciler {
       commitOffsets.put(logId, new Command.CommitOffset(logId, view.getEpoch(), commitOffset));
     }
     observer.getArchiveLags().recordView(view, nowMs);
+    observer.recordLoad(view, nowMs);
     TopicDescriptor raised = ReservationPlanner.raiseReservation(view, reservationStep);
     if (raised != null) {
       raisedTopics.putIfAbsent(raised.name(), raised);

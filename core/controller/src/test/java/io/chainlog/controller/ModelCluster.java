@@ -35,6 +35,7 @@ final class ModelCluster implements ControllerEnvironment {
           /* nanosPerReading= */ 0);
   final List<byte[]> committedCommands = new ArrayList<>();
   final List<ModelNode> nodes = new ArrayList<>();
+  final Map<Integer, Long> appendRatesByLogId = new HashMap<>();
   ControllerCore core = new ControllerCore(scheduler, this);
   boolean hasMajority = true;
   long commitDelayMs = 5;

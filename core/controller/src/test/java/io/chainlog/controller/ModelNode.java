@@ -364,6 +364,16 @@ final class ModelNode implements PollConnection {
         0);
   }
 
+  /** Reports {@code coreCount} cores, of which the process uses and others take these shares. */
+  void setUtilization(int coreCount, int usedPercent, int foreignPercent) {
+    utilization =
+        new NodeUtilization(
+            coreCount,
+            10 * coreCount * usedPercent,
+            10 * coreCount * (100 - usedPercent - foreignPercent),
+            0);
+  }
+
   Poll createPoll() {
     var reports = new ArrayList<ReplicaReport>();
     replicas.forEach(
@@ -384,7 +394,7 @@ final class ModelNode implements PollConnection {
                     replica.storedBytes,
                     replica.retentionOffset,
                     0,
-                    appendsPerSecond,
+                    cluster.appendRatesByLogId.getOrDefault(logId, appendsPerSecond),
                     new CopyProgress(
                         // A node knows the size of entries only once it has some.
                         (cluster.logBytes - replica.storedBytes)

@@ -11,9 +11,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restores distinct sites, hosts and racks, and evens out heads and replicas. Each step lowers the
- * number of shared domains, or keeps it and moves a replica or head to a node that has at least two
- * fewer, which lowers the sum of the squared counts. So the steps end and never oscillate.
+ * Restores distinct sites, hosts and racks, and evens out the nodes' loads. Each move of a replica
+ * lowers the number of shared domains, or keeps it and lowers the {@link Imbalance}. So the moves
+ * end and never oscillate.
  */
 public final class Balancer {
   private Balancer() {}
@@ -30,21 +30,30 @@ public final class Balancer {
     if (spread != null || view.epochAgeMs() < Timeouts.BALANCE_MS) {
       return spread;
     }
-    Stream<ReplicaView> returnedHolders =
-        view.replicas().values().stream()
-            .filter(holder -> !view.isMember(holder) && holder.report() != null)
-            .filter(holder -> holder.node().isSteady())
-            .filter(view::isShortCopy);
-    Change.PutLog move = planMove(view, returnedHolders, placement);
-    return move != null ? move : planHandover(view, placement);
+    Change.PutLog move = planMoveToHolder(view, placement);
+    if (move != null || view.inBackoff()) {
+      return move;
+    }
+    var heads = new HeadBalancer(view, placement);
+    Change.PutLog handover = heads.planHandover();
+    return handover != null ? handover : planStandbyPromotion(view, heads, placement);
   }
 
-  /** Returns at most one move for each log, to any node, whatever it has to copy. */
+  /**
+   * Returns at most one move for each log, to any node, whatever it has to copy. The largest logs
+   * come first, so that the small ones even out the rest.
+   */
   public static List<Change.PutLog> planRebalance(List<ChainView> views, Placement placement) {
+    Imbalance imbalance = placement.getImbalance();
+    Comparator<ChainView> bySize =
+        Comparator.comparingDouble(view -> imbalance.computeSize(getLoad(view, placement)));
     var changes = new ArrayList<Change.PutLog>();
-    for (ChainView view : views) {
+    for (ChainView view : views.stream().sorted(bySize.reversed()).toList()) {
       Change.PutLog change =
-          isMovable(view) ? planMove(view, placement.listCandidates(view), placement) : null;
+          isMovable(view)
+              ? planMove(
+                  view, listMemberNodes(view), placement.listCandidates(view).toList(), placement)
+              : null;
       if (change != null) {
         changes.add(change);
       }
@@ -59,55 +68,51 @@ public final class Balancer {
         && new ChainHealth(view).getRetainedMembers().size() == chainLength;
   }
 
-  private static Change.@Nullable PutLog planHandover(ChainView view, Placement placement) {
+  /** Without an operator, a replica moves only to a node with at least two members fewer. */
+  private static Change.@Nullable PutLog planMoveToHolder(ChainView view, Placement placement) {
     NodeLoads loads = placement.getLoads();
-    List<ReplicaView> members = view.getRegisteredMembers();
-    String headId = members.getFirst().getId();
-    int headCount = loads.countHeads(headId);
-    ReplicaView target =
-        members.stream()
-            .filter(member -> member.node().isSteady() && member.node().acceptsHeadRole())
-            .filter(member -> loads.countHeads(member.getId()) <= headCount - 2)
-            .min(Comparator.comparingInt(member -> loads.countHeads(member.getId())))
-            .orElse(null);
-    if (target == null) {
-      return planSiteHandover(view, placement);
+    for (ReplicaView holder : view.replicas().values()) {
+      if (view.isMember(holder)
+          || holder.report() == null
+          || !holder.node().isSteady()
+          || !view.isShortCopy(holder)) {
+        continue;
+      }
+      List<NodeView> sources =
+          listMemberNodes(view).stream()
+              .filter(
+                  member ->
+                      loads.countMembers(member.getId()) >= loads.countMembers(holder.getId()) + 2)
+              .toList();
+      Change.PutLog move =
+          sources.isEmpty() ? null : planMove(view, sources, List.of(holder), placement);
+      if (move != null) {
+        return move;
+      }
     }
-    String reason =
-        "balance: %s has %d heads and %s has %d"
-            .formatted(headId, headCount, target.getId(), loads.countHeads(target.getId()));
-    return ChainPlanner.planHandover(new ChainHealth(view), target, reason);
+    return null;
   }
 
-  /** Keeps the balance of the nodes, and lowers the sum of the sites' squared head counts. */
-  private static Change.@Nullable PutLog planSiteHandover(ChainView view, Placement placement) {
-    NodeView head = view.getRegisteredMembers().getFirst().node();
-    if (head.getSite().isEmpty()) {
-      return null;
-    }
+  /** Exchanges a follower for a standby that would be a better head than every member. */
+  private static Change.@Nullable PutLog planStandbyPromotion(
+      ChainView view, HeadBalancer heads, Placement placement) {
     NodeLoads loads = placement.getLoads();
-    SiteLoads sites = placement.getSiteLoads();
-    return view.getRegisteredMembers().stream()
-        .filter(
-            member ->
-                member.node().isSteady()
-                    && member.node().acceptsHeadRole()
-                    && !member.getSite().isEmpty())
-        .filter(member -> loads.countHeads(member.getId()) < loads.countHeads(head.getId()))
-        .filter(member -> sites.countHeads(member.node()) <= sites.countHeads(head) - 2)
-        .min(Comparator.comparingInt(member -> sites.countHeads(member.node())))
-        .map(
-            target ->
-                ChainPlanner.planHandover(
-                    new ChainHealth(view),
-                    target,
-                    "balance: site %s has %d heads and site %s has %d"
-                        .formatted(
-                            head.getSite(),
-                            sites.countHeads(head),
-                            target.getSite(),
-                            sites.countHeads(target.node()))))
-        .orElse(null);
+    List<NodeView> members = listMemberNodes(view);
+    for (ReplicaView standby : view.getRegisteredLearners()) {
+      if (!standby.hasAllEntries()
+          || !heads.isBetterHead(standby.node())
+          || !isTarget(view, standby, placement)) {
+        continue;
+      }
+      for (NodeView source : members.subList(1, members.size()).reversed()) {
+        // Otherwise the balance of the counts would undo the exchange.
+        if (loads.countMembers(standby.getId()) < loads.countMembers(source.getId())
+            && keepsDomains(standby, source, members)) {
+          return createMove(view, source, standby, placement);
+        }
+      }
+    }
+    return null;
   }
 
   /**
@@ -181,37 +186,52 @@ public final class Balancer {
     return null;
   }
 
+  /** Returns the move that lowers the imbalance most, or null. */
   private static Change.@Nullable PutLog planMove(
-      ChainView view, Stream<ReplicaView> candidates, Placement placement) {
-    List<ReplicaView> targets = candidates.toList();
-    if (targets.isEmpty()) {
-      return null;
-    }
-    NodeLoads loads = placement.getLoads();
-    List<NodeView> members = listMemberNodes(view);
-    Comparator<NodeView> byLoad =
-        Comparator.<NodeView>comparingInt(node -> loads.countReplicas(node.getId()))
-            .thenComparingInt(placement::getAppendMebibytesPerSecond);
+      ChainView view, List<NodeView> sources, List<ReplicaView> targets, Placement placement) {
+    record Option(NodeView source, ReplicaView target, double gain) {}
+    Imbalance imbalance = placement.getImbalance();
+    LogLoad load = getLoad(view, placement);
+    var options = new ArrayList<Option>();
     // On a tie the tail moves, because moving a head makes clients send again.
-    for (NodeView source : members.stream().sorted(byLoad).toList().reversed()) {
-      List<NodeView> peers = listPeers(members, source);
-      int maxCost = Placement.computeDomainCost(source, peers);
-      ReplicaView target =
-          targets.stream()
-              .filter(
-                  candidate ->
-                      loads.countReplicas(candidate.getId())
-                          <= loads.countReplicas(source.getId()) - 2)
-              .filter(candidate -> Placement.computeDomainCost(candidate.node(), peers) <= maxCost)
-              .filter(candidate -> isTarget(view, candidate, placement))
-              .filter(candidate -> leavesHeadroom(view, candidate, source, placement))
-              .min(Comparator.comparing(ReplicaView::node, byLoad))
-              .orElse(null);
-      if (target != null) {
-        return createMove(view, source, target, placement);
+    for (NodeView source : sources.reversed()) {
+      double relief = imbalance.computeRelief(source, load);
+      for (ReplicaView target : targets) {
+        // A standby already has the work and the bytes, and the source becomes the next standby.
+        double gain =
+            view.getChain().learners().contains(target.getIdentity())
+                ? imbalance.computeRelief(source, LogLoad.NONE)
+                    - imbalance.computeBurden(target.node(), LogLoad.NONE)
+                : relief - imbalance.computeBurden(target.node(), load);
+        if (gain > 0) {
+          options.add(new Option(source, target, gain));
+        }
       }
     }
-    return null;
+    options.sort(Comparator.comparingDouble(Option::gain).reversed());
+    List<NodeView> members = listMemberNodes(view);
+    return options.stream()
+        .filter(option -> keepsDomains(option.target(), option.source(), members))
+        .filter(
+            option ->
+                !load.isSignificant()
+                    || !option.target().node().isSaturated()
+                    || option.source().isSaturated())
+        .filter(option -> isTarget(view, option.target(), placement))
+        .filter(option -> leavesHeadroom(view, option.target(), option.source(), placement))
+        .findFirst()
+        .map(option -> createMove(view, option.source(), option.target(), placement))
+        .orElse(null);
+  }
+
+  private static boolean keepsDomains(ReplicaView target, NodeView source, List<NodeView> members) {
+    List<NodeView> peers = listPeers(members, source);
+    return Placement.computeDomainCost(target.node(), peers)
+        <= Placement.computeDomainCost(source, peers);
+  }
+
+  private static LogLoad getLoad(ChainView view, Placement placement) {
+    return placement.getLoads().getLogLoad(view.getChain().logId());
   }
 
   private static boolean isTarget(ChainView view, ReplicaView candidate, Placement placement) {
@@ -225,7 +245,7 @@ public final class Balancer {
   }
 
   /**
-   * Even counts do not justify a disk that is over half full and has less space than the source's.
+   * Even loads do not justify a disk that is over half full and has less space than the source's.
    */
   private static boolean leavesHeadroom(
       ChainView view, ReplicaView target, NodeView source, Placement placement) {
@@ -237,9 +257,16 @@ public final class Balancer {
 
   private static Change.PutLog createMove(
       ChainView view, NodeView source, ReplicaView target, Placement placement) {
-    placement.getLoads().addReplicas(source.getId(), -1);
+    int logId = view.getChain().logId();
+    if (view.getChain().learners().contains(target.getIdentity())) {
+      placement.getLoads().addLearner(target.getId(), logId, -1);
+      placement.getLoads().addLearner(source.getId(), logId, 1);
+    }
+    placement.getLoads().addMember(source.getId(), logId, -1);
     placement.recordReplica(view, target.node());
-    placement.getSiteLoads().addCopy(target.node());
+    placement
+        .getSiteLoads()
+        .addCopy(target.node(), SpaceLedger.estimateRequiredBytes(view, target));
     placement
         .getSpace()
         .recordReservation(

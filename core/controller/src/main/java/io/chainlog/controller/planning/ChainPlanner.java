@@ -134,25 +134,24 @@ final class ChainPlanner {
   /**
    * Orders candidates for the head's role. The second member wins a tie, because clients keep a
    * connection to it and it has the longest log. Nodes rejoin as tails, so that alone would gather
-   * heads on the nodes that never fail; a node with two more heads than another candidate loses.
+   * heads on the nodes that never fail; a node with clearly less headroom than another loses.
    */
   static Comparator<ReplicaView> createHeadRanking(ChainHealth health, NodeLoads loads) {
     ChainView view = health.getView();
     List<ReplicaView> members = health.getWorkingMembers();
-    boolean isHeadStopping =
-        members.stream().anyMatch(member -> view.isHead(member) && member.node().isStopping());
-    int minHeadCount =
-        members.stream()
-            .filter(member -> !view.isHead(member))
-            .mapToInt(member -> loads.countHeads(member.getId()))
-            .min()
-            .orElse(0);
-    return Comparator.comparing(health::getRemovalPriority)
-        .thenComparing(member -> !member.node().acceptsHeadRole())
-        .thenComparing(member -> !member.hasAllEntries())
-        // The clients of a stopping head have already moved to the second member.
-        .thenComparing(
-            member -> !isHeadStopping && loads.countHeads(member.getId()) >= minHeadCount + 2);
+    Comparator<ReplicaView> byFitness =
+        Comparator.comparing(health::getRemovalPriority)
+            .thenComparing(member -> !member.node().acceptsHeadRole())
+            .thenComparing(member -> !member.hasAllEntries());
+    // The clients of a stopping head have already moved to the second member.
+    if (members.stream().anyMatch(member -> view.isHead(member) && member.node().isStopping())) {
+      return byFitness;
+    }
+    return byFitness.thenComparing(
+        HeadBalancer.createSuccessorRanking(
+            members.stream().filter(member -> !view.isHead(member)).map(ReplicaView::node).toList(),
+            loads.getLogLoad(view.getChain().logId()),
+            loads));
   }
 
   private @Nullable ReplicaView chooseSuccessor(NodeLoads loads) {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * order can still arrive late. Its target therefore asks the members again before it deletes.
  */
 final class DeletionPlanner {
+  /** A move suspends the standby, which the first sweeps after the move can take back. */
+  private static final long STANDBY_CHOICE_MS = 3000;
+
   private DeletionPlanner() {}
 
   static void planDeletions(ChainView view, LogEditor editor) {
@@ -59,6 +62,7 @@ final class DeletionPlanner {
     NodeView node = holder.node();
     if (Math.min(holder.durations().listingMs(), node.uptimeMs()) >= getDelayMs(view, holder)
         && view.log().move() == null
+        && view.epochAgeMs() >= STANDBY_CHOICE_MS
         && view.isFullyReplicated()) {
       long endOffset = Math.max(report.durablePosition().offset(), report.commitOffset());
       return new DeletionOrder(holder.getIdentity(), DeletionOrder.Kind.SURPLUS_REPLICA, endOffset);

@@ -2,6 +2,7 @@ package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.controller.state.NodeRecord;
@@ -25,6 +26,9 @@ public record NodeView(
     long uptimeMs,
     NodeHealth health,
     boolean timePending) {
+
+  /** The utilization at which a node can no longer work off a backlog in time. */
+  static final int SATURATED_PERCENT = 85;
 
   public NodeIdentity getIdentity() {
     return node.getIdentity();
@@ -82,6 +86,19 @@ public record NodeView(
 
   public NodeDelay getDelay() {
     return poll == null ? NodeDelay.UNKNOWN : poll.delay();
+  }
+
+  public NodeUtilization getUtilization() {
+    return poll == null ? NodeUtilization.UNKNOWN : poll.utilization();
+  }
+
+  /** Returns 1 without a report, so that all nodes are equal below cluster version 4. */
+  int getCoreCount() {
+    return Math.max(1, getUtilization().coreCount());
+  }
+
+  public boolean isSaturated() {
+    return getUtilization().computePercent() >= SATURATED_PERCENT;
   }
 
   public long getFreeDiskBytes() {

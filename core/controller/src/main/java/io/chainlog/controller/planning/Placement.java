@@ -2,15 +2,12 @@ package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
-import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -39,12 +36,13 @@ public final class Placement {
   private final Supplier<List<NodeView>> nodeSupplier;
   private final Supplier<NodeLoads> loadSupplier;
   private final IntToLongFunction retentionBytesOfLog;
-  private final Map<String, Long> appendRates = new HashMap<>();
+
   private @Nullable List<NodeView> nodes;
   private @Nullable NodeLoads loads;
   private @Nullable SpaceLedger space;
   private @Nullable Double meanHeadCount;
   private @Nullable SiteLoads siteLoads;
+  private @Nullable Imbalance imbalance;
   private int rankedNodeCount;
 
   public Placement(
@@ -77,6 +75,13 @@ public final class Placement {
     return siteLoads;
   }
 
+  Imbalance getImbalance() {
+    if (imbalance == null) {
+      imbalance = new Imbalance(this);
+    }
+    return imbalance;
+  }
+
   public SpaceLedger getSpace() {
     if (space == null) {
       space = new SpaceLedger(getLoads(), retentionBytesOfLog);
@@ -84,22 +89,9 @@ public final class Placement {
     return space;
   }
 
-  /**
-   * Returns the appends of all replicas on the node in whole MiB/s, so that idle nodes are equal.
-   */
-  int getAppendMebibytesPerSecond(NodeView node) {
-    return (int) (getAppendBytesPerSecond(node) >> 20);
-  }
-
-  private long getAppendBytesPerSecond(NodeView node) {
-    return appendRates.computeIfAbsent(
-        node.getId(),
-        _ ->
-            node.poll() == null
-                ? 0
-                : node.poll().replicas().stream()
-                    .mapToLong(ReplicaReport::appendBytesPerSecond)
-                    .sum());
+  /** Returns the work per core with {@code addedWork}, in steps so that idle nodes are equal. */
+  private int rankWork(NodeView node, long addedWork) {
+    return (int) (getLoads().computeWorkPerCore(node, addedWork) / LogLoad.MIN_SIGNIFICANT_WORK);
   }
 
   /**
@@ -114,10 +106,10 @@ public final class Placement {
       NodeView member =
           candidates.remove(findBestIndex(logId, candidates, members, topic.minSites() > 1));
       members.add(member);
-      counts.addReplicas(member.getId(), 1);
+      counts.addMember(member.getId(), logId, 1);
     }
     getSiteLoads().addHead(members.getFirst());
-    counts.addHeads(members.getFirst().getId(), 1);
+    counts.addHead(members.getFirst().getId(), logId, 1);
     return members.stream().map(NodeView::getIdentity).toList();
   }
 
@@ -139,7 +131,8 @@ public final class Placement {
         getLoads().countReplicas(node.getId()),
         // A node that is owed a head will get that replica too.
         -headCount,
-        getAppendMebibytesPerSecond(node),
+        rankWork(node, 0),
+        -node.getCoreCount(),
         hashPair(logId, node)
       };
       if (Arrays.compare(rank, bestRank) < 0) {
@@ -163,10 +156,11 @@ public final class Placement {
             });
   }
 
-  /** Returns the best candidate to join {@code peers}. */
+  /** Returns the best candidate to join {@code peers}. A busy log gets the most headroom. */
   @Nullable ReplicaView chooseReplica(
       ChainView view, List<NodeView> peers, Stream<ReplicaView> candidates) {
     int logId = view.getChain().logId();
+    LogLoad load = getLoads().getLogLoad(logId);
     return candidates
         .min(
             Comparator.comparing(ReplicaView::avoided)
@@ -174,17 +168,21 @@ public final class Placement {
                 .thenComparingInt(replica -> computeDomainCost(replica.node(), peers))
                 .thenComparingLong(replica -> -replica.getStoredBytes())
                 .thenComparing(replica -> replica.report() == null)
-                .thenComparingInt(replica -> getAppendMebibytesPerSecond(replica.node()))
+                .thenComparing(replica -> load.isSignificant() && replica.node().isSaturated())
+                .thenComparingInt(
+                    replica -> load.isSignificant() ? rankWork(replica.node(), load.work()) : 0)
                 .thenComparingInt(replica -> getLoads().countReplicas(replica.getId()))
+                .thenComparingInt(replica -> rankWork(replica.node(), 0))
+                .thenComparingInt(replica -> -replica.node().getCoreCount())
                 .thenComparingInt(replica -> hashPair(logId, replica.node())))
         .orElse(null);
   }
 
   /** Counts a new replica, so that the next choices of this round spread. */
   void recordReplica(ChainView view, NodeView node) {
-    getLoads().addReplicas(node.getId(), 1);
+    getLoads().addMember(node.getId(), view.getChain().logId(), 1);
     getLoads().addCopies(node.getId(), 1);
-    appendRates.put(node.getId(), getAppendBytesPerSecond(node) + view.getAppendBytesPerSecond());
+
     rankedNodeCount += getNodes().size();
   }
 

@@ -6,49 +6,66 @@ import java.util.Map;
 
 /** The heads and the running copies of each site. Nodes without a label have none. */
 final class SiteLoads {
-  /** All copies into a site share its links, so only one node in so many gets a planned one. */
-  private static final int NODES_PER_PLANNED_COPY = 8;
+  /**
+   * All copies into a site share its links, and the least rate of each grows with its size. So
+   * planned copies start only while less than this part of a site's data is under way.
+   */
+  private static final int COPY_BUDGET_DIVISOR = 8;
 
-  private static final int MIN_PLANNED_COPY_COUNT = 2;
+  /** About 10 s of one node's copy rate. */
+  private static final long MIN_COPY_BUDGET_BYTES = 2L << 30;
 
-  private final Map<String, Integer> nodeCounts = new HashMap<>();
-  private final Map<String, Integer> headCounts = new HashMap<>();
-  private final Map<String, Integer> copyCounts = new HashMap<>();
+  private final Map<String, Long> headCounts = new HashMap<>();
+  private final Map<String, Long> copyBytes = new HashMap<>();
+  private final long copyBudgetBytes;
 
   SiteLoads(List<NodeView> nodes, NodeLoads loads) {
+    long storedBytes = 0;
     for (NodeView node : nodes) {
       if (!node.isLost()) {
-        addCount(nodeCounts, node, 1);
-        addCount(headCounts, node, loads.countHeads(node.getId()));
-        addCount(copyCounts, node, node.isLive() ? loads.getReservations(node.getId()).size() : 0);
+        addAmount(headCounts, node, loads.countHeads(node.getId()));
+        addAmount(
+            copyBytes,
+            node,
+            node.isLive()
+                ? loads.getReservations(node.getId()).values().stream()
+                    .mapToLong(Long::longValue)
+                    .sum()
+                : 0);
+        storedBytes += loads.getStoredBytes(node.getId());
       }
     }
+    copyBudgetBytes =
+        Math.max(
+            MIN_COPY_BUDGET_BYTES,
+            storedBytes / Math.max(1, headCounts.size()) / COPY_BUDGET_DIVISOR);
   }
 
   /** Returns the heads in the site of {@code node}. */
   int countHeads(NodeView node) {
-    return headCounts.getOrDefault(node.getSite(), 0);
+    return headCounts.getOrDefault(node.getSite(), 0L).intValue();
   }
 
   void addHead(NodeView node) {
-    addCount(headCounts, node, 1);
+    addAmount(headCounts, node, 1);
   }
 
-  void addCopy(NodeView node) {
-    addCount(copyCounts, node, 1);
+  void addCopy(NodeView node, long byteCount) {
+    addAmount(copyBytes, node, byteCount);
   }
 
-  /** A copy to a holder of most of the log, or of a small log, never waits. */
+  /** A holder of most of the log never waits, because its lag would only grow. */
   boolean acceptsPlannedCopy(ChainView view, ReplicaView target) {
-    int nodeCount = nodeCounts.getOrDefault(target.getSite(), 0);
-    return view.isShortCopy(target)
-        || copyCounts.getOrDefault(target.getSite(), 0)
-            < Math.max(MIN_PLANNED_COPY_COUNT, nodeCount / NODES_PER_PLANNED_COPY);
+    return 2 * target.getStoredBytes() >= view.getLogBytes() || hasCopyBudget(target.node());
   }
 
-  private static void addCount(Map<String, Integer> counts, NodeView node, int count) {
+  boolean hasCopyBudget(NodeView node) {
+    return copyBytes.getOrDefault(node.getSite(), 0L) < copyBudgetBytes;
+  }
+
+  private static void addAmount(Map<String, Long> totals, NodeView node, long amount) {
     if (!node.getSite().isEmpty()) {
-      counts.merge(node.getSite(), count, Integer::sum);
+      totals.merge(node.getSite(), amount, Long::sum);
     }
   }
 }

@@ -108,13 +108,16 @@ public final class SpaceLedger {
 
   /** Returns the bytes that the node's replicas have stored or reserved. */
   long getUsedBytes(NodeView node) {
-    return getPendingBytes(node)
-        + storedBytes.computeIfAbsent(
-            node.getId(),
-            _ ->
-                node.poll() == null
-                    ? 0
-                    : node.poll().replicas().stream().mapToLong(ReplicaReport::storedBytes).sum());
+    return getPendingBytes(node) + getStoredBytes(node);
+  }
+
+  long getStoredBytes(NodeView node) {
+    return storedBytes.computeIfAbsent(
+        node.getId(),
+        _ ->
+            node.poll() == null
+                ? 0
+                : node.poll().replicas().stream().mapToLong(ReplicaReport::storedBytes).sum());
   }
 
   /** Counts a decision of this round that sets the replica's reservation to {@code byteCount}. */
@@ -129,7 +132,8 @@ public final class SpaceLedger {
     return target == null ? 0 : Math.max(0, target.reservedBytes() - replica.getStoredBytes());
   }
 
-  private long getPendingBytes(NodeView node) {
+  /** Returns the bytes that the node's copies have reserved and not yet written. */
+  long getPendingBytes(NodeView node) {
     return pendingBytes.computeIfAbsent(node.getId(), _ -> computePendingBytes(node));
   }
 

@@ -1,22 +1,29 @@
 package io.chainlog.controller.planning;
 
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives logs a standby: a learner of a full chain, on a node without any other role. It holds the
- * whole log, so the epoch that removes a member can add it at no cost. The busiest logs come first,
- * and a few idle nodes stay empty for the repairs of logs without a standby.
+ * Gives logs a standby: a learner of a full chain. It holds the whole log, so the epoch that
+ * removes a member can add it at no cost. The busiest logs come first. A standby takes an idle
+ * node, of which a few stay empty for the repairs of logs without one, or else the {@link
+ * StandbyCapacity} of a node with other roles.
  */
 public final class StandbyPlanner {
   private static final int NODES_PER_RESERVED_SPARE = 20;
@@ -24,41 +31,57 @@ public final class StandbyPlanner {
   /** How long a log waits for a standby that is down or slow before it copies to another node. */
   private static final long REPLACEMENT_DELAY_MS = 300_000;
 
+  /** How long a log must be busy before it is copied to a node with other roles. */
+  private static final long BUSY_DELAY_MS = 60_000;
+
   private final Placement placement;
+  private final NodeLoads loads;
+  private final StandbyCapacity capacity;
   private final boolean isEnabled;
   private final Set<String> idleNodeIds = new TreeSet<>();
+
+  /** The nodes with other roles and with headroom. */
+  private final Map<String, NodeView> sharedNodes = new TreeMap<>();
+
+  /** By node id, the work of this round's standbys, which no utilization shows yet. */
+  private final Map<String, Long> addedWork = new HashMap<>();
+
   private final List<Change.PutLog> changes = new ArrayList<>();
   private long uncoveredLogCount;
 
   private StandbyPlanner(Collection<LogRecord> logs, Placement placement, boolean isEnabled) {
     this.isEnabled = isEnabled;
     this.placement = placement;
+    loads = placement.getLoads();
+    capacity = new StandbyCapacity(placement);
     uncoveredLogCount = logs.stream().filter(log -> log.chain().learners().isEmpty()).count();
-    placement.getNodes().stream()
-        .filter(node -> node.isAvailable() && placement.getLoads().countReplicas(node.getId()) == 0)
-        .forEach(node -> idleNodeIds.add(node.getId()));
+    for (NodeView node : placement.getNodes()) {
+      if (loads.countReplicas(node.getId()) == 0 && !holdsSeveralLogs(node)) {
+        if (node.isAvailable()) {
+          idleNodeIds.add(node.getId());
+        }
+      } else if (isEnabled && capacity.hasHeadroom(node)) {
+        sharedNodes.put(node.getId(), node);
+      }
+    }
   }
 
-  /** Returns the changes that add, replace or release standbys. */
+  /**
+   * Returns the changes that add, replace or release standbys. It views only the logs that may
+   * change, because it runs for all logs at once.
+   */
   public static List<Change.PutLog> planStandbys(
       Collection<LogRecord> logs,
       IntFunction<ChainView> viewChain,
       Placement placement,
       boolean isEnabled) {
     var planner = new StandbyPlanner(logs, placement, isEnabled);
-    List<ChainView> views =
+    List<LogRecord> busiestFirst =
         logs.stream()
-            .filter(log -> !log.chain().learners().isEmpty() || planner.canUseIdleNode(1))
-            .map(log -> viewChain.apply(log.chain().logId()))
-            .filter(StandbyPlanner::isSteady)
-            .sorted(Comparator.comparingLong(StandbyPlanner::getAppendRate).reversed())
+            .sorted(Comparator.comparingLong(log -> -planner.getLoad(log).work()))
             .toList();
-    views.forEach(planner::assignStandby);
-    // The spares of a site that is down return with it.
-    if (placement.getNodes().stream()
-        .noneMatch(node -> node.health().awaitedWithSite() && !node.isLive() && !node.isLost())) {
-      views.reversed().forEach(planner::releaseStandby);
-    }
+    planner.assignStandbys(busiestFirst, viewChain);
+    planner.releaseStandbys(busiestFirst.reversed(), viewChain);
     return planner.changes;
   }
 
@@ -69,7 +92,8 @@ public final class StandbyPlanner {
         .filter(
             learner ->
                 view.log().move() == null
-                    && placement.getLoads().countReplicas(learner.getId()) == 1)
+                    && (placement.getLoads().countReplicas(learner.getId()) == 1
+                        || StandbyCapacity.isMeasured(learner.node())))
         .filter(learner -> !hasLongFailure(view, learner) && !view.lacksSpace(learner))
         .filter(learner -> learner.hasAllEntries() || !hasLargeCopy(view))
         .sorted(Comparator.comparing(learner -> !learner.hasAllEntries()))
@@ -84,27 +108,79 @@ public final class StandbyPlanner {
         .anyMatch(member -> members.stream().anyMatch(other -> view.hasLessToCopy(other, member)));
   }
 
-  private void assignStandby(ChainView view) {
-    List<ReplicaView> learners = view.getRegisteredLearners();
-    int coveredCount = learners.isEmpty() ? 1 : 0;
-    if (!learners.stream().allMatch(standby -> isDueForReplacement(standby))
-        || !canUseIdleNode(coveredCount)) {
+  private void assignStandbys(List<LogRecord> logs, IntFunction<ChainView> viewChain) {
+    Set<String> slowNodeIds =
+        placement.getNodes().stream()
+            .filter(NodeView::isSlow)
+            .map(NodeView::getId)
+            .collect(Collectors.toSet());
+    for (LogRecord log : logs) {
+      boolean mayNeedStandby =
+          log.chain().learners().stream()
+              .allMatch(
+                  standby ->
+                      slowNodeIds.contains(standby.nodeId())
+                          || log.findCopyTarget(standby) != null);
+      int coveredCount = log.chain().learners().isEmpty() ? 1 : 0;
+      if (mayNeedStandby
+          && !placement.isExhausted()
+          && (canUseIdleNode(coveredCount) || mayUseSharedNode(log))) {
+        assignStandby(viewChain.apply(log.chain().logId()), coveredCount);
+      }
+    }
+  }
+
+  private void assignStandby(ChainView view, int coveredCount) {
+    if (!isSteady(view)
+        || !view.getRegisteredLearners().stream().allMatch(StandbyPlanner::isDueForReplacement)) {
       return;
     }
-    ReplicaView standby = chooseNode(view);
+    ReplicaView standby = chooseNode(view, canUseIdleNode(coveredCount));
     if (standby != null) {
       idleNodeIds.remove(standby.getId());
-      placement.getSiteLoads().addCopy(standby.node());
+      addedWork.merge(standby.getId(), getLoad(view.log()).work(), Long::sum);
+      placement.recordReplica(view, standby.node());
+      placement
+          .getSiteLoads()
+          .addCopy(standby.node(), SpaceLedger.estimateRequiredBytes(view, standby));
       uncoveredLogCount -= coveredCount;
       setLearners(view, List.of(standby));
     }
   }
 
-  private void releaseStandby(ChainView view) {
-    if (idleNodeIds.size() < countReservedSpares(uncoveredLogCount)) {
-      for (ReplicaView standby : view.getRegisteredLearners()) {
-        idleNodeIds.add(standby.getId());
-        setLearners(view, List.of());
+  /** A node gives up one standby in a round, because its reports show the effect only later. */
+  private void releaseStandbys(List<LogRecord> logs, IntFunction<ChainView> viewChain) {
+    // The spares of a site that is down return with it.
+    boolean awaitsSpares =
+        placement.getNodes().stream()
+            .anyMatch(node -> node.health().awaitedWithSite() && !node.isLive() && !node.isLost());
+    var exceededNodeIds = new HashSet<String>();
+    var dedicatedNodeIds = new HashSet<String>();
+    for (NodeView node : placement.getNodes()) {
+      if (loads.countReplicas(node.getId()) <= 1 && !holdsSeveralLogs(node)) {
+        dedicatedNodeIds.add(node.getId());
+      } else if (node.isLive() && (!isEnabled || capacity.isExceeded(node))) {
+        exceededNodeIds.add(node.getId());
+      }
+    }
+    for (LogRecord log : logs) {
+      for (NodeIdentity standby : log.chain().learners()) {
+        String nodeId = standby.nodeId();
+        boolean isNeededAsSpare =
+            !awaitsSpares
+                && dedicatedNodeIds.contains(nodeId)
+                && idleNodeIds.size() < countReservedSpares(uncoveredLogCount);
+        if (!isNeededAsSpare && !exceededNodeIds.contains(nodeId)) {
+          continue;
+        }
+        ChainView view = viewChain.apply(log.chain().logId());
+        if (isSteady(view)) {
+          exceededNodeIds.remove(nodeId);
+          if (isNeededAsSpare) {
+            idleNodeIds.add(nodeId);
+          }
+          setLearners(view, List.of());
+        }
       }
     }
   }
@@ -112,15 +188,19 @@ public final class StandbyPlanner {
   /**
    * A former member needs no copy, so a log waits for one that is down before it takes a new node.
    */
-  private @Nullable ReplicaView chooseNode(ChainView view) {
+  private @Nullable ReplicaView chooseNode(ChainView view, boolean allowsIdleNode) {
     List<ReplicaView> formerMembers =
         view.replicas().values().stream()
             .filter(holder -> !view.isMember(holder) && !holder.isDiverged())
             .filter(holder -> !view.getChain().learners().contains(holder.getIdentity()))
-            .sorted(Comparator.comparingLong(view::estimateBytesToCopy))
+            // The source of a move has the least to copy, but the move was meant to relieve it.
+            .sorted(
+                Comparator.<ReplicaView, Boolean>comparing(holder -> !view.isShortCopy(holder))
+                    .thenComparingDouble(holder -> loads.computeWorkPerCore(holder.node(), 0))
+                    .thenComparingLong(view::estimateBytesToCopy))
             .toList();
     for (ReplicaView holder : formerMembers) {
-      if (holder.report() != null && isCandidate(view, holder)) {
+      if (holder.report() != null && isCandidate(view, holder, allowsIdleNode)) {
         return holder;
       }
     }
@@ -133,23 +213,86 @@ public final class StandbyPlanner {
                         && !node.isLost()
                         && (node.timeSinceLastPollMs() < REPLACEMENT_DELAY_MS
                             || node.health().awaitedWithSite()));
-    if (awaitsFormerMember || getAppendRate(view) == 0) {
+    // A restart keeps a node busy for a while. Without headroom by then, it deletes its replica.
+    boolean awaitsHeadroom =
+        formerMembers.stream()
+            .anyMatch(
+                holder ->
+                    holdsSeveralLogs(holder.node())
+                        && holder.node().isLive()
+                        && 2 * holder.getStoredBytes() > view.getLogBytes());
+    if (awaitsFormerMember || awaitsHeadroom || getAppendRate(view) == 0) {
       return null;
     }
-    return placement.chooseReplica(
-        view,
-        view.getRegisteredMembers().stream().map(ReplicaView::node).toList(),
+    List<NodeView> members = view.getRegisteredMembers().stream().map(ReplicaView::node).toList();
+    List<ReplicaView> candidates =
         placement
             .listCandidates(view)
-            .filter(spare -> isCandidate(view, spare) && !spare.node().isSlow())
-            .filter(spare -> placement.getSiteLoads().acceptsPlannedCopy(view, spare)));
+            .filter(spare -> !view.isMember(spare) && !spare.node().isSlow())
+            .filter(
+                spare ->
+                    idleNodeIds.contains(spare.getId()) || acceptsCopy(spare.node(), view.log()))
+            .filter(spare -> placement.getSiteLoads().acceptsPlannedCopy(view, spare))
+            .filter(spare -> isCandidate(view, spare, allowsIdleNode))
+            .toList();
+    ReplicaView idleNode =
+        placement.chooseReplica(
+            view,
+            members,
+            candidates.stream().filter(spare -> idleNodeIds.contains(spare.getId())));
+    return idleNode != null
+        ? idleNode
+        : placement.chooseReplica(view, members, candidates.stream());
   }
 
-  private boolean isCandidate(ChainView view, ReplicaView replica) {
-    return idleNodeIds.contains(replica.getId())
+  private boolean isCandidate(ChainView view, ReplicaView replica, boolean allowsIdleNode) {
+    return (idleNodeIds.contains(replica.getId()) ? allowsIdleNode : fitsSharedNode(view, replica))
         && !replica.isDiverged()
         && !hasLongFailure(view, replica)
         && placement.getSpace().fitsCopy(view, replica);
+  }
+
+  private boolean fitsSharedNode(ChainView view, ReplicaView replica) {
+    LogLoad load = getLoad(view.log());
+    return load.isSignificant()
+        && sharedNodes.containsKey(replica.getId())
+        && view.estimateBytesToCopy(replica) <= capacity.computeSpareBytes(replica.node())
+        && capacity.hasProcessorHeadroom(
+            replica.node(),
+            view.getRegisteredMembers().getLast().node(),
+            load.work() + addedWork.getOrDefault(replica.getId(), 0L))
+        && placement.getSpace().fitsGrowth(view, replica);
+  }
+
+  /** Returns whether {@link #chooseNode} may find a node with other roles. */
+  private boolean mayUseSharedNode(LogRecord log) {
+    List<String> memberIds = log.getMemberIds();
+    return getLoad(log).isSignificant()
+        && (log.chain().holders().stream()
+                .anyMatch(nodeId -> sharedNodes.containsKey(nodeId) && !memberIds.contains(nodeId))
+            || sharedNodes.values().stream()
+                .anyMatch(node -> acceptsCopy(node, log) && !memberIds.contains(node.getId())));
+  }
+
+  /** The copy of a standby waits for all other copies to its node. */
+  private boolean acceptsCopy(NodeView node, LogRecord log) {
+    LogLoad load = getLoad(log);
+    return load.busyMs() >= BUSY_DELAY_MS
+        && node.isSteady()
+        && loads.countCopies(node.getId()) == 0
+        && load.storedBytes() <= capacity.computeSpareBytes(node)
+        && placement.getSiteLoads().hasCopyBudget(node);
+  }
+
+  /** A node that has returned is no spare, although it has no role yet. */
+  private static boolean holdsSeveralLogs(NodeView node) {
+    return StandbyCapacity.isMeasured(node)
+        && node.poll() != null
+        && node.poll().replicas().size() > 1;
+  }
+
+  private LogLoad getLoad(LogRecord log) {
+    return loads.getLogLoad(log.chain().logId());
   }
 
   private boolean canUseIdleNode(int coveredCount) {

@@ -1,6 +1,7 @@
 package io.chainlog.controller.session;
 
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeLoads;
 import io.chainlog.controller.planning.NodeView;
@@ -37,6 +38,7 @@ public final class ClusterObserver {
   private final Map<Integer, LogTimers> logTimers = new HashMap<>();
 
   private final NodeLoads loads;
+  private final LoadTracker loadTracker;
   private final SiteOutages siteOutages;
   private NodeHealthIndex healthIndex = new NodeHealthIndex(List.of());
 
@@ -53,6 +55,7 @@ public final class ClusterObserver {
     this.published = published;
     this.registry = registry;
     loads = new NodeLoads(state.getLogs());
+    loadTracker = new LoadTracker(loads);
     siteOutages = new SiteOutages(state, registry);
     siteOutages.updateSites(nowMs);
 
@@ -70,6 +73,13 @@ public final class ClusterObserver {
     loads.addLog(previous, -1);
     if (demotesRunningMember(previous, change.log(), nowMs)) {
       getTimers(logId).getBudget().recordChange(nowMs);
+    }
+    if (change.cause() != null && change.cause().kind() == Reconfiguration.Kind.PLANNED) {
+      String headId = previous.getMemberIds().getFirst();
+      if (!headId.equals(change.log().getMemberIds().getFirst())) {
+        loadTracker.recordHandover(
+            logId, viewNode(Objects.requireNonNull(state.findNode(headId)), nowMs), nowMs);
+      }
     }
     getTimers(logId)
         .recordChange(change, state.getTopicOfLog(change.log()).value().chainLength(), nowMs);
@@ -109,6 +119,15 @@ public final class ClusterObserver {
                 .toList());
     detectSilence(nowMs, affectedLogs);
     siteOutages.updateSites(nowMs);
+  }
+
+  /** Updates the log's load from its present reports. */
+  public void recordLoad(ChainView view, long nowMs) {
+    loadTracker.recordView(view, nowMs);
+  }
+
+  public void recordUtilizations(long nowMs) {
+    loadTracker.recordNodes(viewNodes(nowMs), nowMs);
   }
 
   public SiteOutages getSiteOutages() {
@@ -229,7 +248,8 @@ public final class ClusterObserver {
   }
 
   public void handleLogDeletion(int logId) {
-    loads.addLog(getTimers(logId).getLog(), -1);
+    loads.removeLog(getTimers(logId).getLog());
+    loadTracker.removeLog(logId);
     logTimers.remove(logId);
     archiveLags.removeLog(logId);
   }
