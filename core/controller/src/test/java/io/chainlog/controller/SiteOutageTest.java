@@ -8,6 +8,8 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.SiteStatus;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.StateCodec;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,25 @@ class SiteOutageTest extends SiteFixture {
     assertThat(cluster.getStatus().logs())
         .allMatch(log -> log.active() && formatSites(log).equals("ab"));
     assertThat(cluster.copiedBytes).isEqualTo(LOG_BYTES);
+  }
+
+  @Test
+  void returnsSpareAfterPauseOfOnlyMemberInSite() {
+    List<ModelNode> spares = startOutage(8);
+    cluster.nodes.forEach(node -> node.copyBytesPerSecond = LOG_BYTES / 60);
+    List<String> memberIds = cluster.getMemberIds();
+    ModelNode member = findMember("b");
+    member.paused = true;
+    cluster.runFor(1000);
+    assertThat(cluster.getLog().active()).isTrue();
+    assertThat(cluster.getMemberIds()).doesNotContain(member.id);
+
+    member.paused = false;
+    cluster.runFor(400_000);
+    assertThat(cluster.getMemberIds()).containsExactlyInAnyOrderElementsOf(memberIds);
+    assertThat(cluster.copiedBytes).isLessThan(LOG_BYTES / 20);
+    assertThat(spares).allMatch(node -> node.replicas.isEmpty());
+    assertEpochsSpanTwoSites();
   }
 
   @Test
@@ -149,6 +170,24 @@ class SiteOutageTest extends SiteFixture {
     cluster.waitUntil(
         60_000,
         () -> cluster.getStatus().logs().stream().map(this::formatSites).allMatch("abc"::equals));
+  }
+
+  @Test
+  void declaresSiteLostWhileControllersAreHalted() {
+    startSites("abc".repeat(2), 2);
+    killSite("c");
+    cluster.runFor(2000);
+    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+    cluster.runFor(5000);
+    var adoption = new AdminRequest.AdoptNodeState(List.of(), false);
+    cluster.assertRefusal(cluster.sendAdmin(adoption), "does not poll");
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.DeclareSiteLost("a", false)), "may be running");
+
+    assertApplied(new AdminRequest.DeclareSiteLost("c", false));
+    assertApplied(adoption);
+    cluster.waitUntilWhole(30_000);
+    assertThat(cluster.getStatus().logs()).allMatch(log -> !formatSites(log).contains("c"));
   }
 
   @Test

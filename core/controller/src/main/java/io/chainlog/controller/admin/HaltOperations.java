@@ -6,6 +6,7 @@ import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterSettings;
 import io.chainlog.controller.state.ClusterState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -51,6 +52,10 @@ public final class HaltOperations {
         case AdminRequest.DeclareNodeLost lost ->
             new DirectoryPreviews(state, lost, List.of())
                 .guardOutcome(planLoss(lost), baseRevision, clusterTimeMs);
+        case AdminRequest.DeclareSiteLost(String site, boolean preview) -> {
+          List<NodeView> nodes = SiteOperations.selectNodes(site, observations.viewNodes(nowMs));
+          yield planLosses(nodes, "the %d nodes of site %s".formatted(nodes.size(), site), preview);
+        }
         default ->
             AdminOutcome.createAnswer(
                 new AdminResponse.Failure(
@@ -80,15 +85,22 @@ public final class HaltOperations {
             .filter(view -> view.getId().equals(request.node()))
             .findFirst()
             .orElseThrow(() -> AdminException.rejectNode(request.node()));
+    return planLosses(List.of(node), "node " + node.getId(), request.preview());
+  }
+
+  private AdminOutcome planLosses(List<NodeView> nodes, String subject, boolean preview) {
     ClusterSettings settings = state.getSettings();
+    var changes = new ArrayList<Change>();
+    for (NodeView node : nodes) {
+      changes.add(NodeOperations.planLoss(node));
+      settings = settings.withRestore(settings.restore().addLostNode(node.getId()));
+    }
+    changes.add(new Change.PutSettings(settings));
     return AdminOutcome.createResult(
-        request.preview(),
+        preview,
+        changes,
         List.of(
-            NodeOperations.planLoss(node),
-            new Change.PutSettings(
-                settings.withRestore(settings.restore().addLostNode(node.getId())))),
-        List.of(
-            "No adoption waits for node %s. Entries that only lost nodes hold are given up."
-                .formatted(node.getId())));
+            "No adoption waits for %s. Entries that only lost nodes hold are given up."
+                .formatted(subject)));
   }
 }

@@ -19,11 +19,16 @@ final class SiteOperations {
 
   SiteOperations(String site, List<NodeView> allNodes) {
     this.site = site;
-    nodes =
+    nodes = selectNodes(site, allNodes);
+  }
+
+  static List<NodeView> selectNodes(String site, List<NodeView> allNodes) {
+    List<NodeView> nodes =
         allNodes.stream().filter(node -> !site.isEmpty() && node.getSite().equals(site)).toList();
     if (nodes.isEmpty()) {
       throw AdminException.rejectName("no node is in site '%.80s'".formatted(site));
     }
+    return nodes;
   }
 
   static AdminOutcome setOutageWait(

@@ -78,6 +78,9 @@ public final class ChainHealth {
               : RemovalPriority.AFTER_REPLACEMENT,
           "has no space for the log");
     }
+    if (isRedundantInOutage(replica)) {
+      return new RemovalPlan(RemovalPriority.IMMEDIATE, "is no longer needed during the outage");
+    }
     if (node.node().draining()) {
       return new RemovalPlan(RemovalPriority.AFTER_REPLACEMENT, "is draining");
     }
@@ -97,6 +100,34 @@ public final class ChainHealth {
       return new RemovalPlan(RemovalPriority.AFTER_REPLACEMENT, "makes no progress with its copy");
     }
     return new RemovalPlan(RemovalPriority.NONE, "");
+  }
+
+  /**
+   * Returns whether {@code replica} lacks most of the log, and only fills a position that is kept
+   * for a site that is down. A spare gets there when a member pauses and then returns.
+   */
+  boolean isRedundantInOutage(ReplicaView replica) {
+    if (replica.hasAllEntries() || replica.isAwaitedWithSite()) {
+      return false;
+    }
+    // To a new leader, each site is down until its first polls.
+    long awaitedCount =
+        view.listAwaitedHolders().stream()
+            .filter(holder -> holder.node().timeSinceLastPollMs() >= Timeouts.UNREACHABLE_MS)
+            .count();
+    if (awaitedCount == 0 || 2 * replica.getStoredBytes() >= view.getLogBytes()) {
+      return false;
+    }
+    List<ReplicaView> complete =
+        view.listCompleteMembers().stream()
+            .filter(member -> !failures.containsKey(member.getId()))
+            .filter(member -> getRemovalPriority(member) == RemovalPriority.NONE)
+            .toList();
+    int vacancyCount = view.topic().chainLength() - complete.size();
+    return complete.size() >= 2
+        && view.isQuorum(complete)
+        && vacancyCount > 0
+        && vacancyCount <= awaitedCount;
   }
 
   /** Returns the working members that need not leave at once. */

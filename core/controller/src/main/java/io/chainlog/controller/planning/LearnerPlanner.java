@@ -347,6 +347,7 @@ final class LearnerPlanner {
             && !node.isDiskFull()
             && health.countWritableMembers() < view.topic().chainLength();
     return canReplicate(replica)
+        && (view.log().isFenced() || !health.isRedundantInOutage(replica))
         && (!isLeaving(node) || ((isUrgent || returnsFromMaintenance) && replica.report() != null));
   }
 
