@@ -43,7 +43,8 @@ public record Catalog(
       String peerAddress,
       boolean removed,
       List<Long> removedStorageIds,
-      long abandonedEpoch) {}
+      long abandonedEpoch,
+      @SinceVersion(ClusterVersion.RELEASE_1_2) String site) {}
 
   /**
    * The log resumed at {@code resumePosition} in {@code epoch}, without later entries and {@code

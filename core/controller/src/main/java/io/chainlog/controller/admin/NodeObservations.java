@@ -205,7 +205,7 @@ final class NodeObservations {
           || node.hasAbandonedEpoch(poll)) {
         continue;
       } else if (timeSinceLastPollMs < Timeouts.UNREACHABLE_MS) {
-        node = node.registerProcess(poll.node());
+        node = node.registerProcess(poll.node().withSite(node.descriptor().site()));
       }
       views.put(nodeId, createView(node, poll, timeSinceLastPollMs));
     }

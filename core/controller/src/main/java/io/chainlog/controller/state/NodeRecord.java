@@ -239,19 +239,21 @@ public record NodeRecord(
         descriptor.peerAddress(),
         presence == Presence.REMOVED,
         removedStorageIds,
-        abandonedEpoch);
+        abandonedEpoch,
+        descriptor.site());
   }
 
   /** Returns the record of a node that only a catalog knows. */
   public static NodeRecord restoreNode(Catalog.Node entry) {
     var descriptor =
         new NodeDescriptor(
-            new NodeIdentity(entry.nodeId(), entry.storageId(), 0),
-            entry.clientAddress(),
-            entry.peerAddress(),
-            "",
-            "",
-            "");
+                new NodeIdentity(entry.nodeId(), entry.storageId(), 0),
+                entry.clientAddress(),
+                entry.peerAddress(),
+                "",
+                "",
+                "")
+            .withSite(entry.site());
     return createNode(descriptor)
         .withPresence(entry.removed() ? Presence.REMOVED : Presence.EXPECTED)
         .withExclusions(entry.removedStorageIds(), entry.abandonedEpoch())
