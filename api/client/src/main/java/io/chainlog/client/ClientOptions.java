@@ -1,6 +1,7 @@
 package io.chainlog.client;
 
 import io.chainlog.protocol.Addresses;
+import io.chainlog.protocol.SiteNames;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -20,6 +21,7 @@ public final class ClientOptions {
   private final Supplier<String> credential;
   private final @Nullable Supplier<List<X509Certificate>> trustedAuthorities;
   private final long clusterId;
+  private final String site;
   private final long appendTimeoutNanos;
   private final long requestTimeoutNanos;
   private final long silenceTimeoutNanos;
@@ -34,6 +36,7 @@ public final class ClientOptions {
     credential = builder.credential;
     trustedAuthorities = builder.trustedAuthorities;
     clusterId = builder.clusterId;
+    site = builder.site;
     appendTimeoutNanos = builder.appendTimeout.toNanos();
     requestTimeoutNanos = builder.requestTimeout.toNanos();
     silenceTimeoutNanos = builder.silenceTimeout.toNanos();
@@ -56,6 +59,7 @@ public final class ClientOptions {
     return builder
         .setThreadCount(threadCount)
         .setClusterId(clusterId)
+        .setSite(site)
         .setAppendTimeout(Duration.ofNanos(appendTimeoutNanos))
         .setRequestTimeout(Duration.ofNanos(requestTimeoutNanos))
         .setSilenceTimeout(Duration.ofNanos(silenceTimeoutNanos))
@@ -83,6 +87,10 @@ public final class ClientOptions {
 
   public long getClusterId() {
     return clusterId;
+  }
+
+  public String getSite() {
+    return site;
   }
 
   public long getAppendTimeoutNanos() {
@@ -121,6 +129,7 @@ public final class ClientOptions {
     private Supplier<String> credential = () -> "";
     private @Nullable Supplier<List<X509Certificate>> trustedAuthorities;
     private long clusterId;
+    private String site = "";
     private Duration appendTimeout = Duration.ofMinutes(2);
     private Duration requestTimeout = Duration.ofSeconds(10);
     private Duration silenceTimeout = Duration.ofSeconds(3);
@@ -180,6 +189,15 @@ public final class ClientOptions {
     /** Accepts only nodes of this cluster. Default 0: the cluster of the bootstrap addresses. */
     public Builder setClusterId(long clusterId) {
       this.clusterId = clusterId;
+      return this;
+    }
+
+    /**
+     * Makes reads and subscriptions prefer a member with this {@code site} setting. Default empty:
+     * they spread over the followers.
+     */
+    public Builder setSite(String site) {
+      this.site = SiteNames.checkLabel(site);
       return this;
     }
 

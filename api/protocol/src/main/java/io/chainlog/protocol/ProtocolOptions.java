@@ -11,6 +11,7 @@ public record ProtocolOptions(int bits) {
   private static final int GRANTED_OPTIONS = 8;
   private static final int STREAM_DECLARATIONS = 0x10;
   private static final int QUOTAS = 0x20;
+  private static final int SITE_LABEL = 0x40;
 
   /** A node refuses a connection without these, which only the client of release 1.0.0 lacks. */
   public static final ProtocolOptions REQUIRED =
@@ -21,7 +22,7 @@ public record ProtocolOptions(int bits) {
       new ProtocolOptions(REQUIRED.bits | UNDECIDABLE_REQUESTS);
 
   public static final ProtocolOptions ALL =
-      new ProtocolOptions(RELEASE_1_1.bits | GRANTED_OPTIONS | STREAM_DECLARATIONS | QUOTAS);
+      new ProtocolOptions(RELEASE_1_1.bits | GRANTED_OPTIONS | STREAM_DECLARATIONS | QUOTAS | SITE_LABEL);
 
   /** Returns whether {@link ErrorCode#REQUEST_UNDECIDABLE} may be sent. */
   public boolean hasUndecidableRequests() {
@@ -47,6 +48,11 @@ public record ProtocolOptions(int bits) {
    */
   public boolean hasQuotas() {
     return (bits & QUOTAS) != 0;
+  }
+
+  /** Returns whether {@link Response.Welcome} names the server's site. */
+  public boolean hasSiteLabel() {
+    return hasGrantedOptions() && (bits & SITE_LABEL) != 0;
   }
 
   /** Returns the options that a node of this release grants to a request for these. */

@@ -21,7 +21,8 @@ public sealed interface Response {
       int maxPayloadBytes,
       long topicGeneration,
       ProtocolOptions options,
-      long connectionId)
+      long connectionId,
+      String site)
       implements Response {
     public Welcome(
         int correlationId,
@@ -36,7 +37,8 @@ public sealed interface Response {
           maxPayloadBytes,
           topicGeneration,
           ProtocolOptions.RELEASE_1_1,
-          0);
+          0,
+          "");
     }
   }
 

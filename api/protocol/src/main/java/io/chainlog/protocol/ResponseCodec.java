@@ -73,6 +73,9 @@ public final class ResponseCodec {
       if (welcome.options().hasStreamDeclarations()) {
         output.writeLong(welcome.connectionId());
       }
+      if (welcome.options().hasSiteLabel()) {
+        writeString(output, welcome.site());
+      }
     } else if (response instanceof Response.Pong) {
       beginFrame(output, PONG, correlationId);
     } else if (response instanceof Response.Throttled throttled) {
@@ -164,8 +167,16 @@ public final class ResponseCodec {
     long topicGeneration = frame.readLong();
     ProtocolOptions options = hasOptions ? readGrantedOptions(frame) : ProtocolOptions.RELEASE_1_1;
     long connectionId = options.hasStreamDeclarations() ? frame.readLong() : 0;
+    String site = options.hasSiteLabel() ? readString(frame) : "";
     return new Response.Welcome(
-        correlationId, clusterId, nodeId, maxPayloadBytes, topicGeneration, options, connectionId);
+        correlationId,
+        clusterId,
+        nodeId,
+        maxPayloadBytes,
+        topicGeneration,
+        options,
+        connectionId,
+        site);
   }
 
   private static ProtocolOptions readGrantedOptions(ByteBuf frame) {

@@ -76,7 +76,8 @@ final class MessageSamples {
             random.nextInt(),
             random.nextLong(),
             ProtocolOptions.ALL,
-            random.nextLong()),
+            random.nextLong(),
+            createText()),
         new Response.Welcome(
             id, random.nextLong(), createText(), random.nextInt(), random.nextLong()),
         new Response.Pong(id),

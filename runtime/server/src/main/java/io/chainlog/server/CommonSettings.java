@@ -1,6 +1,6 @@
 package io.chainlog.server;
 
-import io.chainlog.cluster.SiteLabels;
+import io.chainlog.protocol.SiteNames;
 import io.chainlog.transport.security.SecurityConfig;
 import java.nio.file.Path;
 
@@ -28,7 +28,7 @@ final class CommonSettings {
   private CommonSettings() {}
 
   static String readSite(Settings settings) {
-    return settings.findValue(SITE, SiteLabels::checkLabel).orElse("");
+    return settings.findValue(SITE, SiteNames::checkLabel).orElse("");
   }
 
   static SecurityConfig createSecurityConfig(Settings settings) {

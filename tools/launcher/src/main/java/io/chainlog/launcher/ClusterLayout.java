@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
 import io.chainlog.cluster.SiteLabels;
+import io.chainlog.protocol.SiteNames;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -215,7 +216,7 @@ record ClusterLayout(
 
   private static void checkSites(List<String> sites, int nodeCount) {
     try {
-      sites.forEach(SiteLabels::checkLabel);
+      sites.forEach(SiteNames::checkLabel);
     } catch (IllegalArgumentException exception) {
       throw new LauncherException(
           "sites=%s is invalid: %s".formatted(sites, exception.getMessage()));

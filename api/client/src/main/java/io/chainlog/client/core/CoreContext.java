@@ -4,6 +4,8 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Scheduler;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -32,6 +34,9 @@ final class CoreContext {
 
   /** Of all nodes together: the properties of the client's own link. */
   final RoundTripEstimator roundTrips = new RoundTripEstimator();
+
+  /** The site that each address named in its last handshake. */
+  final Map<String, String> sitesByAddress = new HashMap<>();
 
   /** Whether any node has accepted a connection, which proves the client's TLS settings. */
   boolean hasReachedCluster;

@@ -361,6 +361,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     declarations.recordConnection(welcome);
     history.recordWelcome();
     context.hasReachedCluster = true;
+    context.sitesByAddress.put(address, welcome.site());
     scheduleIdleCheck(opened);
     runWaiters();
   }

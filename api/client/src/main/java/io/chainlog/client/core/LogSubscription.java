@@ -190,7 +190,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
       endAttempt();
       startAttempt(replacement, log, nowNanos);
     } else if (attempt == null && !addresses.isEmpty() && nowNanos - retryNanos >= 0) {
-      startAttempt(members.selectMember(client.getReadPool()::isReady, nowNanos), log, nowNanos);
+      startAttempt(members.selectMember(nowNanos), log, nowNanos);
     }
     if (attempt != null && log.isResolved()) {
       attempt.subscribeIfConnected(log, nowNanos);
@@ -223,7 +223,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
     log = resolvedLog;
     position = startPosition;
     resetCursor();
-    members = new MemberSelector(resolvedLog);
+    members = new MemberSelector(resolvedLog, client.getReadPool());
     lastResponseNanos = context.getNowNanos();
     retryNanos = lastResponseNanos;
     context.operations.runOperation(this);

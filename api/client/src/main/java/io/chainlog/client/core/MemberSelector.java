@@ -10,9 +10,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the member that serves one subscription. Subscriptions are spread over the followers, and
- * use the head, which is the busiest member, only while no follower works. A member that has failed
- * is avoided for a time that doubles with each failure.
+ * Chooses the member that serves one subscription. It prefers the client's site. Otherwise
+ * subscriptions are spread over the followers, and use the head, which is the busiest member, only
+ * while no follower works. A member that has failed is avoided for a time that doubles with each
+ * failure.
  */
 final class MemberSelector {
   private static final long PENALTY_BASE_NANOS = 3_000_000_000L;
@@ -28,11 +29,13 @@ final class MemberSelector {
   }
 
   private final CachedRoute log;
+  private final SessionPool pool;
   private final int readerIndex;
   private final Map<String, Penalty> penalties = new HashMap<>();
 
-  MemberSelector(CachedRoute log) {
+  MemberSelector(CachedRoute log, SessionPool pool) {
     this.log = log;
+    this.pool = pool;
     readerIndex = log.allocateReaderIndex();
   }
 
@@ -40,11 +43,14 @@ final class MemberSelector {
    * Returns the best member, or the one whose failure is the oldest. A connected follower comes
    * first, because a handshake takes several round trips. The route must not be empty.
    */
-  String selectMember(Predicate<String> isConnected, long nowNanos) {
+  String selectMember(long nowNanos) {
+    String local = findLocalMember(nowNanos);
+    if (local != null && pool.isReady(local)) {
+      return local;
+    }
     String preferred =
         findPreferredMember(
-            address -> isConnected.test(address) && !address.equals(log.getHeadAddress()),
-            nowNanos);
+            address -> pool.isReady(address) && !address.equals(log.getHeadAddress()), nowNanos);
     if (preferred == null) {
       preferred = findPreferredMember(candidate -> true, nowNanos);
     }
@@ -56,8 +62,12 @@ final class MemberSelector {
                 address -> Objects.requireNonNull(penalties.get(address)).startNanos() - nowNanos));
   }
 
-  /** Returns the follower that a subscription at {@code address} should move to, or null. */
+  /** Returns the member that a subscription at {@code address} should move to, or null. */
   @Nullable String findBetterMember(String address, long nowNanos) {
+    String local = findLocalMember(nowNanos);
+    if (local != null) {
+      return local.equals(address) ? null : local;
+    }
     String preferred = findPreferredMember(candidate -> true, nowNanos);
     return address.equals(preferred) || Objects.equals(preferred, log.getHeadAddress())
         ? null
@@ -72,6 +82,11 @@ final class MemberSelector {
             ? Math.min(previous.doublingCount() + 1, MAX_PENALTY_DOUBLINGS)
             : 0;
     penalties.put(address, new Penalty(doublingCount, nowNanos));
+  }
+
+  private @Nullable String findLocalMember(long nowNanos) {
+    List<String> members = pool.findLocalMembers(log, nowNanos);
+    return members.isEmpty() ? null : findPreferredMember(members::contains, nowNanos);
   }
 
   private @Nullable String findPreferredMember(Predicate<String> filter, long nowNanos) {

@@ -28,7 +28,7 @@ final class Query<T extends Response> extends PendingOperation {
   enum Preference {
     CONNECTED,
     UNCONNECTED,
-    /** Any address but the first, and a connected one if possible. */
+    /** One in the client's site, or else any but the first, and a connected one if possible. */
     FOLLOWER,
     /** The only address is that of the log's head. */
     HEAD
@@ -193,6 +193,15 @@ final class Query<T extends Response> extends PendingOperation {
   /** Starts with a preferred node if there is one, and continues in rotation. */
   private @Nullable EndpointSession selectSession() {
     List<String> addresses = target.addresses().get();
+    if (target.preference() == Preference.FOLLOWER && selectionCount == 0 && target.log() != null) {
+      for (String address : pool.findLocalMembers(target.log(), context.getNowNanos())) {
+        // A member that is down must not delay every read by a failed connection.
+        if (pool.getSession(address).ensureReady(null, context.getNowNanos())) {
+          selectionCount++;
+          return pool.getSession(address);
+        }
+      }
+    }
     if (target.preference() == Preference.FOLLOWER && selectionCount < addresses.size() - 1) {
       addresses = addresses.subList(1, addresses.size());
     }

@@ -2,6 +2,8 @@ package io.chainlog.client.core;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +73,29 @@ final class SessionPool {
       }
     }
     return isConfirmed ? failure : null;
+  }
+
+  /**
+   * Returns the members of {@code log} in the client's site, with the head last. While none is
+   * known, it connects to those whose site is unknown, and no reader waits for that.
+   */
+  List<String> findLocalMembers(CachedRoute log, long nowNanos) {
+    String site = context.options.getSite();
+    if (site.isEmpty()) {
+      return List.of();
+    }
+    var members = new ArrayList<>(log.getAddresses());
+
+    Collections.rotate(members, -1);
+    members.removeIf(address -> !site.equals(context.sitesByAddress.get(address)));
+    if (members.isEmpty()) {
+      for (String address : log.getAddresses()) {
+        if (!context.sitesByAddress.containsKey(address)) {
+          getSession(address).ensureReady(null, nowNanos);
+        }
+      }
+    }
+    return members;
   }
 
   /** Returns whether a node of another cluster has answered at every address of {@code log}. */

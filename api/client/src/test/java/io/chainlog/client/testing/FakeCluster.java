@@ -5,6 +5,7 @@ import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.ProtocolOptions;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -41,6 +42,8 @@ public final class FakeCluster {
 
   public final List<Received> received = new ArrayList<>();
   public final Map<String, Long> clusterIds = new LinkedHashMap<>();
+
+  public final Map<String, String> sitesByAddress = new LinkedHashMap<>();
 
   /** These members send heartbeats to their subscribers, and no entries. */
   public final Set<String> unreadableAddresses = new HashSet<>();
@@ -165,7 +168,14 @@ public final class FakeCluster {
     if (request instanceof Request.Hello) {
       long clusterId = clusterIds.getOrDefault(peer.address(), 7L);
       return new Response.Welcome(
-          id, clusterId, "node-" + peer.address(), MAX_PAYLOAD_BYTES, topicGeneration);
+          id,
+          clusterId,
+          "node-" + peer.address(),
+          MAX_PAYLOAD_BYTES,
+          topicGeneration,
+          ProtocolOptions.RELEASE_1_1,
+          0,
+          sitesByAddress.getOrDefault(peer.address(), ""));
     } else if (request instanceof Request.LogRequest stale
         && deletedLogIds.contains(stale.logId())) {
       return refuseRequest(request, ErrorCode.UNKNOWN_TOPIC);

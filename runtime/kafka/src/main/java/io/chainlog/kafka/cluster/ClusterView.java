@@ -140,7 +140,7 @@ public final class ClusterView {
                 allocateBrokerId(nodeId, usedIds),
                 nodeId,
                 HostPort.parseAddress(node.kafkaAddress()),
-                node.rack()));
+                node.site().isEmpty() ? node.rack() : node.site()));
       }
     }
     brokers = List.copyOf(brokersByNodeId.values());
@@ -230,15 +230,35 @@ public final class ClusterView {
         && isLocalLeader(topic, log.index());
   }
 
+  /**
+   * Returns the broker that should serve a consumer with {@code client.rack}, or null if that is
+   * the leader. Below cluster version 4, a follower may refuse every fetch.
+   */
+  public @Nullable Broker findReadReplica(TopicDescriptor topic, int partition, String rack) {
+    ChainConfiguration chain = chains.get(topic.logIds().get(partition));
+    if (rack.isEmpty() || chain == null || clusterVersion < ClusterVersion.RELEASE_1_2) {
+      return null;
+    }
+    List<Broker> replicas = listReplicas(topic, partition);
+    return replicas.stream()
+        .filter(broker -> broker.rack().equals(rack) && isServingMember(chain, broker.nodeId()))
+        .findFirst()
+        .filter(broker -> !broker.equals(replicas.getFirst()))
+        .orElse(null);
+  }
+
+  private static boolean isServingMember(ChainConfiguration chain, String nodeId) {
+    return chain.members().stream()
+        .anyMatch(
+            member ->
+                member.state() == ChainMember.State.SERVING
+                    && member.identity().nodeId().equals(nodeId));
+  }
+
   /** Returns this node's address for native clients if it holds the whole log, or null. */
   public @Nullable String findLocalSource(TopicDescriptor topic, int partition) {
     ChainConfiguration chain = chains.get(topic.logIds().get(partition));
-    return chain != null
-            && chain.members().stream()
-                .anyMatch(
-                    member ->
-                        member.state() == ChainMember.State.SERVING
-                            && member.identity().nodeId().equals(localNodeId))
+    return chain != null && isServingMember(chain, localNodeId)
         ? getClientAddress(localNodeId)
         : null;
   }

@@ -62,7 +62,7 @@ public final class Fetch {
     for (FetchRequestData.FetchTopic topic : request.topics()) {
       for (FetchRequestData.FetchPartition partition : topic.partitions()) {
         exchange.checkFirstMention(new LogName(topic.topic(), partition.partition()));
-        partitions.add(new PartitionFetch(client, archiveFetches, topic.topic(), partition));
+        partitions.add(new PartitionFetch(client, archiveFetches, topic.topic(), partition, request.rackId()));
       }
     }
   }
@@ -138,7 +138,11 @@ public final class Fetch {
         || !exchange.getChannel().isActive()
         || (recordBytes > 0 && !memory.isOpen())
         || partitions.stream()
-            .anyMatch(partition -> partition.hasFailed() || partition.hasUnreadEntries())) {
+            .anyMatch(
+                partition ->
+                    partition.hasFailed()
+                        || partition.isRedirected()
+                        || partition.hasUnreadEntries())) {
       return createResponse();
     }
     if (recordBytes > 0) {

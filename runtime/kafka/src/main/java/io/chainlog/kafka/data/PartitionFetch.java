@@ -1,5 +1,6 @@
 package io.chainlog.kafka.data;
 
+import io.chainlog.kafka.cluster.Broker;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
@@ -39,6 +40,7 @@ final class PartitionFetch {
   private final ArchiveFetches archiveFetches;
   private final LogName log;
   private final FetchPartition request;
+  private final String clientRack;
   private PartitionData response = new PartitionData();
   private long nextOffset;
   private int logId;
@@ -57,7 +59,8 @@ final class PartitionFetch {
   private @Nullable String localAddress;
 
   PartitionFetch(
-      ChainlogClient client, ArchiveFetches archiveFetches, String topic, FetchPartition request) {
+      ChainlogClient client, ArchiveFetches archiveFetches, String topic, FetchPartition request, String clientRack) {
+ this.clientRack = clientRack;
     this.archiveFetches = archiveFetches;
     this.client = client;
     this.log = new LogName(topic, request.partition());
@@ -77,6 +80,9 @@ final class PartitionFetch {
     } catch (ApiException refusal) {
       response.setErrorCode(Errors.forException(refusal).code()).setRecords(MemoryRecords.EMPTY);
     }
+    if (hasFailed()) {
+      response.setPreferredReadReplica(-1);
+    }
     if (!hasFailed() && getRecordBytes() == 0 && nextOffset > request.fetchOffset()) {
       // Otherwise an idle consumer would stay before the gap, and lag tools would count it.
       response.setRecords(
@@ -90,17 +96,21 @@ final class PartitionFetch {
     return response.errorCode() != Errors.NONE.code();
   }
 
+  /** Returns whether the response names a follower in the consumer's site, and has no entries. */
+  boolean isRedirected() {
+    return response.preferredReadReplica() >= 0;
+  }
+
   /** An archived entry counts only once it has arrived. */
   boolean hasUnreadEntries() {
-    return !hasFailed()
-        && nextOffset < response.highWatermark()
+    return !hasFailed() && !isRedirected() && nextOffset < response.highWatermark()
         && (nextOffset >= trimOffset || (archiveRead != null && archiveRead.isDone()));
   }
 
   /** Runs on the gateway's loop. */
   void startArchiveRead() {
     archiveRead =
-        hasFailed() || nextOffset >= trimOffset
+        hasFailed() || isRedirected() || nextOffset >= trimOffset
             ? null
             : archiveFetches.startRead(logId, nextOffset, this::sendRead);
   }
@@ -120,7 +130,7 @@ final class PartitionFetch {
     return Results.callAsync(
             () -> {
               exchange.getPrincipal().checkAction(Permissions.Action.READ, log.topic());
-              TopicDescriptor topic = exchange.checkLeadership(log);
+              TopicDescriptor topic = selectReplica(exchange);
               logId = topic.logIds().get(log.index());
               firstOffset = topic.getFirstOffset();
               ChainConfiguration chain = exchange.getView().findChain(log);
@@ -153,6 +163,23 @@ final class PartitionFetch {
               }
             })
         .exceptionallyCompose(this::recordFailure);
+  }
+
+  /**
+   * A follower serves the consumers of its own site. Its reads pass the same barrier as the
+   * leader's, so it is never behind.
+   */
+  private TopicDescriptor selectReplica(KafkaExchange exchange) {
+    ClusterView view = exchange.getView();
+    Broker replica = view.findReadReplica(view.checkPartition(log), log.index(), clientRack);
+    if (replica != null && replica.equals(view.findLocalBroker())) {
+      return view.checkPartition(log);
+    }
+    TopicDescriptor topic = exchange.checkLeadership(log);
+    if (replica != null && !exchange.getProfile().needsRelay()) {
+      response.setPreferredReadReplica(replica.id());
+    }
+    return topic;
   }
 
   /** Returns the entries that {@link #addEntries} takes, or none after a failure. */

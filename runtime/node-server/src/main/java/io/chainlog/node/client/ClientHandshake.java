@@ -171,7 +171,8 @@ final class ClientHandshake extends ByteToMessageDecoder {
             session.maxPayloadBytes(),
             session.topicGeneration(),
             session.options(),
-            RANDOM.nextLong() | 1));
+            RANDOM.nextLong() | 1,
+            runtime.config().site()));
   }
 
   private static Credential getCertificateCredential(Channel channel) {

@@ -215,7 +215,8 @@ public final class ClientLink implements ClientConnection, SimulatedConnection {
                 EntryFormat.MAX_PAYLOAD_BYTES,
                 topicGeneration,
                 hello.options().selectKnownOptions(),
-                connectionId));
+                connectionId,
+                cluster.getSite(node.getName())));
       }
       case Request.Append append -> {
         byte[] buffer = append.entry().clone();
