@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.NodeDelay;
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
@@ -334,7 +335,8 @@ class StatusPageTest {
         NodeDelay.UNKNOWN,
         0,
         "",
-        ClusterVersion.LATEST);
+        ClusterVersion.LATEST,
+        NodeUtilization.UNKNOWN);
   }
 
   private void setStatus(List<LogStatus> logs, List<Reconfiguration> changes, String... warnings) {

@@ -171,7 +171,8 @@ public final class StatusBuilder {
         node.getDelay(),
         clockSkewsMs.getOrDefault(node.getId(), 0L),
         descriptor.site(),
-        poll == null ? 0 : poll.supportedVersions().latest());
+        poll == null ? 0 : poll.supportedVersions().latest(),
+        node.getUtilization());
   }
 
   private NodeStatus.State classifyNode(NodeView node) {

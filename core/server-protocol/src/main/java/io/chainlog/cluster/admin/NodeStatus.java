@@ -2,6 +2,7 @@ package io.chainlog.cluster.admin;
 
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeDelay;
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.wire.SinceVersion;
 
 /**
@@ -29,7 +30,8 @@ public record NodeStatus(
     NodeDelay delay,
     long clockSkewMs,
     @SinceVersion(ClusterVersion.RELEASE_1_2) String site,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) int latestVersion) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) int latestVersion,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) NodeUtilization utilization) {
 
   /** The first state in this order that applies. */
   public enum State {

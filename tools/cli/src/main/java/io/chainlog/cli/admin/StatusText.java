@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import io.chainlog.cli.support.TextTable;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.CopyProgress;
+import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.admin.AdminChange;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.ControllerStatus;
@@ -172,6 +173,12 @@ final class StatusText {
     return table.formatLines();
   }
 
+  private static String formatUtilization(NodeUtilization utilization) {
+    return utilization.coreCount() == 0
+        ? ""
+        : "%d%% of %d".formatted(utilization.computePercent(), utilization.coreCount());
+  }
+
   private static List<String> formatNodes(List<NodeStatus> nodes) {
     var table =
         new TextTable(
@@ -183,6 +190,7 @@ final class StatusText {
             "HEADS",
             "STORED",
             "FREE",
+            "CPU",
             "RACK",
             "SITE");
     for (NodeStatus node : nodes) {
@@ -195,6 +203,7 @@ final class StatusText {
           node.headCount(),
           formatBytes(node.storedBytes()),
           node.diskFull() ? "disk full" : formatBytes(node.freeDiskBytes()),
+          formatUtilization(node.utilization()),
           node.rack(),
           node.site());
     }
