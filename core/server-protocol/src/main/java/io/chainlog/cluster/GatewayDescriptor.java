@@ -1,6 +1,7 @@
 package io.chainlog.cluster;
 
 import io.chainlog.protocol.Addresses;
+import io.chainlog.protocol.SiteNames;
 import java.util.stream.Stream;
 
 /**
@@ -24,7 +25,7 @@ public record GatewayDescriptor(
   public void checkValues() {
     NodeIdentity.checkId("gateway", gatewayId);
     if (!site.isEmpty()) {
-      SiteLabels.checkLabel(site);
+      SiteNames.checkLabel(site);
     }
     checkAddress(clientAddress);
     checkAddress(peerAddress);

@@ -106,6 +106,7 @@ public final class GatewayServer implements AutoCloseable {
     var port =
         new ClientPort(
             config.gatewayId(),
+            config.site(),
             CertificateRole.GATEWAY,
             config.clientAddress(),
             limits.clientLimit(),

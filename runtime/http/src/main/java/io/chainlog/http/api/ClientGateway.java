@@ -30,6 +30,9 @@ public final class ClientGateway implements AutoCloseable {
   /** How the client reaches the nodes. */
   public interface Network extends ClientRuntime.ConnectorFactory {
     List<String> getBootstrapAddresses();
+
+    /** Returns the site of this server, in which its client reads if it can. */
+    String getSite();
   }
 
   private final Network network;
@@ -64,6 +67,7 @@ public final class ClientGateway implements AutoCloseable {
         ClientOptions.builder(String.join(",", network.getBootstrapAddresses()))
             .setThreadCount(1)
             .setClusterId(clusterId)
+            .setSite(network.getSite())
             .setCredential(token)
             .setTrustedAuthorities(security.findTrustedAuthorities())
             .setAppendTimeout(TIMEOUT)

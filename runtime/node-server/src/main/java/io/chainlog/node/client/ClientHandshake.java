@@ -172,7 +172,7 @@ final class ClientHandshake extends ByteToMessageDecoder {
             session.topicGeneration(),
             session.options(),
             RANDOM.nextLong() | 1,
-            runtime.config().site()));
+            port.site()));
   }
 
   private static Credential getCertificateCredential(Channel channel) {

@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public record ClientPort(
     String serverId,
+    String site,
     CertificateRole role,
     ListenAddress address,
     int connectionLimit,
@@ -37,6 +38,7 @@ public record ClientPort(
     NodeConfig config = runtime.config();
     return new ClientPort(
         config.nodeId(),
+        config.site(),
         CertificateRole.MEMBER,
         config.clientAddress(),
         config.computeConnectionLimits().clientLimit(),

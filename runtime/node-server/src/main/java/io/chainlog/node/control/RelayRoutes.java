@@ -31,6 +31,7 @@ public final class RelayRoutes implements ClientGateway.Network {
 
   private final List<String> bootstrapAddresses;
   private final Map<String, String> localPeerAddress;
+  private final String site;
   private final SecurityContext security;
   private final AtomicInteger nextNodeIndex =
       new AtomicInteger(ThreadLocalRandom.current().nextInt());
@@ -39,7 +40,9 @@ public final class RelayRoutes implements ClientGateway.Network {
   private RelayRoutes(
       List<String> bootstrapAddresses,
       Map<String, String> localPeerAddress,
+      String site,
       SecurityContext security) {
+    this.site = site;
     this.bootstrapAddresses = bootstrapAddresses;
     this.localPeerAddress = localPeerAddress;
     this.security = security;
@@ -48,12 +51,18 @@ public final class RelayRoutes implements ClientGateway.Network {
 
   public static RelayRoutes createForNode(NodeDescriptor node, SecurityContext security) {
     return new RelayRoutes(
-        List.of(node.clientAddress()), Map.of(node.clientAddress(), node.peerAddress()), security);
+        List.of(node.clientAddress()),
+        Map.of(node.clientAddress(), node.peerAddress()),
+        node.site(),
+        security);
   }
 
   public static RelayRoutes createForGateway(GatewayDescriptor gateway, SecurityContext security) {
     return new RelayRoutes(
-        ANY_NODE_ADDRESSES, Map.of(gateway.peerAddress(), gateway.peerAddress()), security);
+        ANY_NODE_ADDRESSES,
+        Map.of(gateway.peerAddress(), gateway.peerAddress()),
+        gateway.site(),
+        security);
   }
 
   /** Runs on the thread that owns {@code table}. */
@@ -77,6 +86,11 @@ public final class RelayRoutes implements ClientGateway.Network {
             table.getVersion(),
             peerAddresses,
             members.stream().map(NodeDescriptor::peerAddress).toList());
+  }
+
+  @Override
+  public String getSite() {
+    return site;
   }
 
   @Override

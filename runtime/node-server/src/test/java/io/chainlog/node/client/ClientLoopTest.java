@@ -52,6 +52,7 @@ class ClientLoopTest {
       new ClientLoop(
           new ClientPort(
               "node",
+              "",
               CertificateRole.MEMBER,
               null,
               0,

@@ -168,7 +168,8 @@ final class DeviceLink implements ClientConnection, SimulatedConnection {
               EntryFormat.MAX_PAYLOAD_BYTES,
               0,
               hello.options().selectGatewayOptions(),
-              0));
+              0,
+              ""));
     } else {
       process.getCore().handleRequest(this, request);
     }
