@@ -22,7 +22,8 @@ public record ProtocolOptions(int bits) {
       new ProtocolOptions(REQUIRED.bits | UNDECIDABLE_REQUESTS);
 
   public static final ProtocolOptions ALL =
-      new ProtocolOptions(RELEASE_1_1.bits | GRANTED_OPTIONS | STREAM_DECLARATIONS | QUOTAS | SITE_LABEL);
+      new ProtocolOptions(
+          RELEASE_1_1.bits | GRANTED_OPTIONS | STREAM_DECLARATIONS | QUOTAS | SITE_LABEL);
 
   /** Returns whether {@link ErrorCode#REQUEST_UNDECIDABLE} may be sent. */
   public boolean hasUndecidableRequests() {

@@ -93,7 +93,7 @@ public final class Simulation {
       cluster.setCostModel(
           CostModel.createMeasuredCosts(loop.getRandom().nextInt(1, 4))
               .multiplyCosts(loop.getRandom().nextInt(1, 5)));
-      cluster.setCoreCount(cluster.getNodes().getLast().getName(), 4);
+      cluster.setCoreCount(1, 4);
     }
 
     if (cluster.getShape().nodeCount() >= SITES.size() && loop.drawChance(0.3)) {

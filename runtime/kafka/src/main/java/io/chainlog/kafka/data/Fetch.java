@@ -62,7 +62,8 @@ public final class Fetch {
     for (FetchRequestData.FetchTopic topic : request.topics()) {
       for (FetchRequestData.FetchPartition partition : topic.partitions()) {
         exchange.checkFirstMention(new LogName(topic.topic(), partition.partition()));
-        partitions.add(new PartitionFetch(client, archiveFetches, topic.topic(), partition, request.rackId()));
+        partitions.add(
+            new PartitionFetch(client, archiveFetches, topic.topic(), partition, request.rackId()));
       }
     }
   }

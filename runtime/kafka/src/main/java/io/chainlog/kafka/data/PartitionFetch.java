@@ -1,6 +1,5 @@
 package io.chainlog.kafka.data;
 
-import io.chainlog.kafka.cluster.Broker;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
@@ -13,6 +12,7 @@ import io.chainlog.client.SubscriptionListener;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.archive.ArchiveReference;
+import io.chainlog.kafka.cluster.Broker;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.kafka.server.KafkaExchange;
@@ -59,8 +59,12 @@ final class PartitionFetch {
   private @Nullable String localAddress;
 
   PartitionFetch(
-      ChainlogClient client, ArchiveFetches archiveFetches, String topic, FetchPartition request, String clientRack) {
- this.clientRack = clientRack;
+      ChainlogClient client,
+      ArchiveFetches archiveFetches,
+      String topic,
+      FetchPartition request,
+      String clientRack) {
+    this.clientRack = clientRack;
     this.archiveFetches = archiveFetches;
     this.client = client;
     this.log = new LogName(topic, request.partition());
@@ -103,7 +107,9 @@ final class PartitionFetch {
 
   /** An archived entry counts only once it has arrived. */
   boolean hasUnreadEntries() {
-    return !hasFailed() && !isRedirected() && nextOffset < response.highWatermark()
+    return !hasFailed()
+        && !isRedirected()
+        && nextOffset < response.highWatermark()
         && (nextOffset >= trimOffset || (archiveRead != null && archiveRead.isDone()));
   }
 

@@ -187,8 +187,8 @@ public final class SimulatedCluster {
   }
 
   /** Gives the next processes of one node another number of cores than the cost model has. */
-  public void setCoreCount(String nodeName, int coreCount) {
-    coreCounts.put(nodeName, coreCount);
+  public void setCoreCount(int nodeIndex, int coreCount) {
+    coreCounts.put(NODE_PREFIX + nodeIndex, coreCount);
   }
 
   int getCoreCount(String nodeName) {
