@@ -48,6 +48,8 @@ class ArchiveControlTest {
 
     var removal = applyRequest(new AdminRequest.SetArchive(TOPIC, "", false, false));
     assertThat(removal.effects()).anyMatch(effect -> effect.contains("lacks the last 600 offsets"));
+    assertThat(removal.effects())
+        .anyMatch(effect -> effect.contains("stop serving the 299 trimmed entries"));
     cluster.waitUntil(3000, () -> getTrimOffset() == 700);
   }
 

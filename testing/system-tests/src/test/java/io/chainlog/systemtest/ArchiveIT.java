@@ -95,13 +95,9 @@ final class ArchiveIT {
   @EnabledIfEnvironmentVariable(named = MinioServer.VARIABLE, matches = ".+")
   void archivesASecuredClusterToS3DuringFaults() throws Exception {
     String url = "s3://" + MinioServer.BUCKET + "/production";
-    var options =
-        Clusters.createOptions(directory.resolve("cluster"), 4, 1)
-            .setControllerCount(1)
-            .setSecure(true)
-            .build();
+
     try (var minio = new MinioServer(directory.resolve("minio"), Ports.reserveRange(1));
-        LocalCluster cluster = LocalCluster.startCluster(options)) {
+        LocalCluster cluster = startSecuredCluster(minio)) {
       Cli anonymous =
           new Cli(Cli.createCli(directory).installation(), directory, minio.getClientEnvironment())
               .withVariable("CHAINLOG_BOOTSTRAP", String.join(",", cluster.getBootstrap()))
@@ -147,6 +143,7 @@ final class ArchiveIT {
       createWait("a trim").until(() -> fetchArchivedLog(cluster).trimOffset() > 0);
       waitUntilArchived(operator);
       operator.runCommand("archive verify").assertSuccess();
+      assertThat(operator.runCommand("read --log 0 --json").parseJsonLines()).isEqualTo(expected);
       cluster.killCluster();
 
       List<JsonNode> archived =
@@ -154,6 +151,15 @@ final class ArchiveIT {
       archived.forEach(entry -> ((ObjectNode) entry).remove("log"));
       assertThat(archived).isEqualTo(expected);
     }
+  }
+
+  private LocalCluster startSecuredCluster(MinioServer minio) {
+    var options =
+        Clusters.createOptions(directory.resolve("cluster"), 4, 1)
+            .setControllerCount(1)
+            .setSecure(true);
+    minio.listClientJvmOptions().forEach(options::addNodeJvmOption);
+    return LocalCluster.startCluster(options.build());
   }
 
   private static ArchivedLogStatus fetchArchivedLog(LocalCluster cluster) {

@@ -8,6 +8,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 
 /** A MinIO process on loopback, with one empty bucket. */
@@ -50,6 +51,19 @@ public final class MinioServer implements AutoCloseable {
         "AWS_CONFIG_FILE", emptyFile,
         "AWS_SHARED_CREDENTIALS_FILE", emptyFile,
         "AWS_EC2_METADATA_DISABLED", "true");
+  }
+
+  /** Like {@link #getClientEnvironment}, for a JVM that inherits the test's environment. */
+  public List<String> listClientJvmOptions() {
+    String emptyFile = directory.resolve("absent").toString();
+    return List.of(
+        "-Daws.endpointUrlS3=" + getEndpoint(),
+        "-Daws.region=" + REGION,
+        "-Daws.accessKeyId=" + ACCESS_KEY,
+        "-Daws.secretAccessKey=" + SECRET_KEY,
+        "-Daws.configFile=" + emptyFile,
+        "-Daws.sharedCredentialsFile=" + emptyFile,
+        "-Daws.disableEc2Metadata=true");
   }
 
   /** Starts the server again after {@link #close}, with its data. */

@@ -128,6 +128,19 @@ final class ArchiveOperations {
       effects.add(
           "The archive at %s keeps its objects, and lacks the last %d offsets."
               .formatted(topic.archive().url(), offsetCount));
+      long servedCount =
+          views.stream()
+              .mapToLong(
+                  view ->
+                      view.countEntries(
+                          topic.archive().startOffsets().get(view.log().index()),
+                          view.getChain().trimOffset()))
+              .sum();
+      if (servedCount > 0) {
+        effects.add(
+            "The nodes stop serving the %d trimmed entries that only that archive has, also if it is set again."
+                .formatted(servedCount));
+      }
     } else if (reverifies && !url.isEmpty()) {
       effects.add(
           "The entries that the logs still hold are verified again, and uploaded again where necessary.");
