@@ -84,7 +84,9 @@ final class BootstrapCheck extends PendingOperation {
     }
     if (answered != null && !hasAnswer) {
       hasAnswer = true;
-      deadlineNanos = nowNanos + 2 * context.roundTrips.getTimeoutNanos() + GRACE_NANOS;
+      // After an outage the round trip is overestimated, and the lookup needs some of the timeout.
+      long waitNanos = 2 * context.roundTrips.getTimeoutNanos() + GRACE_NANOS;
+      deadlineNanos = nowNanos + Math.min(waitNanos, (deadlineNanos - nowNanos) / 2);
     }
     boolean isExpired = nowNanos - deadlineNanos >= 0;
     if (pool.isClosed()) {

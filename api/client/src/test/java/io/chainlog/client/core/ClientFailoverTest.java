@@ -388,6 +388,19 @@ class ClientFailoverTest {
     assertThat(result.join().isAcknowledged()).isTrue();
   }
 
+  /** The first connect lasts as long as the outage, and is the only sample of the round trip. */
+  @Test
+  void startsAfterAnOutageAlthoughABootstrapAddressIsSilent() {
+    network.silentAddresses.add("silent:1");
+    network.startOutage(1_900_000_000);
+    ClientCore client = network.createClient(ClientOptions.builder("silent:1," + TAIL));
+
+    var range = client.getOffsetRange(LOG);
+
+    assertThat(network.scheduler.runUntil(range::isDone)).isLessThan(8_000);
+    assertThat(range).isCompleted();
+  }
+
   @Test
   void reconnectsWithARenewedCredentialWhenTheOldOneExpires(@TempDir Path directory)
       throws IOException {
