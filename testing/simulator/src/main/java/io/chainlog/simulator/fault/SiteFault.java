@@ -1,5 +1,6 @@
 package io.chainlog.simulator.fault;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedController;
 import io.chainlog.simulator.cluster.SimulatedNode;
@@ -36,10 +37,18 @@ public final class SiteFault {
             .filter(node -> node.isRunning() && !nodes.contains(node))
             .toList();
     return cluster.getShape().minChainLength() > 1
+        && survivesUpgrade(survivors)
         && cluster.isQuorum(
             survivors.stream().filter(node -> !divergedNodes.contains(node)).toList())
         && cluster.getNodes().subList(0, cluster.getShape().nodeCount()).stream()
             .anyMatch(survivors::contains);
+  }
+
+  /** A cluster that starts at version 3 places chains without sites until its finalization. */
+  private boolean survivesUpgrade(List<SimulatedNode> survivors) {
+    return cluster.getVersions().getInitialVersion() == ClusterVersion.LATEST
+        || cluster.getChains().stream()
+            .allMatch(chain -> cluster.getMembers(chain).stream().anyMatch(survivors::contains));
   }
 
   public void startRandomFault() {
