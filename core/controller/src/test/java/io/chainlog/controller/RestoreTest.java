@@ -488,22 +488,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "backup-offsets", message = "first offset of a topic after a restore")
-  void startsTopicThatABackupLacksAboveItsUnknownOffsets() {
-    loseControllerDisks();
-    cluster.runFor(5000);
-    cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false, /* fromBackup= */ true));
-    cluster.waitUntilWhole(10_000);
-
-    cluster.sendAdmin(new AdminRequest.CreateTopic("later", 1, 3, 2, 0, 0));
-
-    var topic = cluster.listTopics().stream().filter(each -> each.name().equals("later")).findAny();
-    assertThat(topic.orElseThrow().getFirstOffset())
-        .as("first offset of a topic after a restore")
-        .isPositive();
-  }
-
-  @Test
   void adoptsNodeThatHasCatalogButNoClusterId() {
     spare.clusterId = 0;
     spare.startProcess();

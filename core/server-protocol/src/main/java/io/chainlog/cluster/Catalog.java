@@ -11,6 +11,7 @@ import java.util.List;
  * @param deletedTopics tombstones: an operator has deleted these topics and their logs
  * @param baseEpoch the highest epoch that an adoption or a cold start has skipped
  * @param clusterVersion the committed version, as of {@link ClusterVersion#encodeField}
+ * @param minFirstOffset no topic that is created from now on starts below it
  */
 public record Catalog(
     long topicGeneration,
@@ -22,7 +23,8 @@ public record Catalog(
     long clusterId,
     long baseEpoch,
     @SinceVersion(ClusterVersion.RELEASE_1_2) int clusterVersion,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) List<Quota> quotas) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) List<Quota> quotas,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) long minFirstOffset) {
 
   public int getClusterVersion() {
     return ClusterVersion.decodeField(clusterVersion);

@@ -250,7 +250,8 @@ final class CheckpointRebuildTest {
             /* clusterId= */ 9,
             0,
             0,
-            List.of());
+            List.of(),
+            0);
     Files.write(
         directory.resolve(CatalogRecord.FILE_NAME),
         CatalogRecord.encodeRecord(

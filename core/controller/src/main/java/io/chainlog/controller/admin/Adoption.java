@@ -125,11 +125,18 @@ public final class Adoption {
   AdminOutcome planAdoption(long clusterTimeMs, long leadershipId, boolean preview) {
     var merge = new TopicMerge(state, catalog, reports.keySet());
     RestoreRecord fork = HistoryFork.forkHistory(state, leadershipId, clusterTimeMs);
-    knownEpoch = Math.max(knownEpoch, fork.baseEpoch());
+    long minFirstOffset = computeMinFirstOffset(merge, clusterTimeMs);
+    // These rise with the time too, because running clients ignore a lower epoch or table version.
+    long elapsedSeconds = RestoreOffsets.convertToSeconds(minFirstOffset - getLastRestoreOffset());
+    knownEpoch = Math.max(knownEpoch + elapsedSeconds, fork.baseEpoch());
+    knownVersion += elapsedSeconds;
     changes.add(
         new Change.SkipTableVersions(knownVersion + SKIPPED_NUMBER_COUNT, listLeadershipIds()));
     changes.add(new Change.StartLeadership(leadershipId));
-    updateSettings(fork, clusterTimeMs, Math.max(merge.getNextLogId(), catalog.nextLogId()));
+    updateSettings(
+        fork.editRecord(next -> next.minFirstOffset = minFirstOffset),
+        clusterTimeMs,
+        Math.max(merge.getNextLogId(), catalog.nextLogId()));
     registerNodes();
     effects.addAll(merge.getEffects());
     merge.getDeletedTopics().forEach(topic -> changes.add(new Change.DeleteTopic(topic)));
@@ -141,7 +148,7 @@ public final class Adoption {
     for (TopicDescriptor merged : merge.getTopics().values()) {
       TopicDescriptor topic =
           merged.reservation() != null || state.getClusterVersion() >= ClusterVersion.RELEASE_1_2
-              ? AdoptionGaps.skipReservation(merged, findEndOffset(merged))
+              ? AdoptionGaps.skipReservation(merged, findEndOffset(merged), minFirstOffset)
               : merged;
       disableRetention(topic);
       for (int logId : topic.logIds()) {
@@ -157,11 +164,40 @@ public final class Adoption {
     return AdminOutcome.createResult(preview, changes, effects);
   }
 
+  private long getLastRestoreOffset() {
+    return Math.max(catalog.minFirstOffset(), state.getSettings().restore().minFirstOffset());
+  }
+
+  private long computeMinFirstOffset(TopicMerge merge, long clusterTimeMs) {
+    long lastOffset = getLastRestoreOffset();
+    if (!isFromBackup) {
+      if (nodes.stream().noneMatch(node -> node.hasTable(1))) {
+        effects.add(
+            "Every node has restarted. If their directories are from a backup, add --from-backup, or later offsets are assigned again.");
+      }
+      return lastOffset;
+    }
+    if (state.getClusterVersion() < ClusterVersion.RELEASE_1_2) {
+      throw AdminException.rejectState(
+          "--from-backup needs controllers at cluster version %d; start them on empty directories"
+              .formatted(ClusterVersion.RELEASE_1_2));
+    }
+    long knownOffset =
+        Stream.concat(merge.getTopics().values().stream(), merge.getDeletedTopics().stream())
+            .mapToLong(this::findEndOffset)
+            .reduce(lastOffset, Math::max);
+    long offset = RestoreOffsets.computeResumeOffset(knownOffset, lastOffset, clusterTimeMs);
+    effects.add("Topics that are created from now on start at offset %d.".formatted(offset));
+    return offset;
+  }
+
+  /** Returns the highest offset that a replica or the reservation shows. */
   private long findEndOffset(TopicDescriptor topic) {
+    OffsetReservation reservation = topic.reservation();
     return topic.logIds().stream()
         .flatMap(logId -> reports.getOrDefault(logId, Map.of()).values().stream())
         .mapToLong(report -> report.endPosition().offset())
-        .reduce(0, Math::max);
+        .reduce(reservation == null ? 0 : reservation.endOffset(), Math::max);
   }
 
   /** A node that returns from any other leader may be one of a restored copy, and is rejected. */

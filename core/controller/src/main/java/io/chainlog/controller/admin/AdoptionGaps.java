@@ -10,14 +10,12 @@ import java.util.List;
 final class AdoptionGaps {
   private AdoptionGaps() {}
 
-  /** Lost decisions may have raised the reservation. {@code endOffset} is the highest reported. */
-  static TopicDescriptor skipReservation(TopicDescriptor topic, long endOffset) {
-    OffsetReservation last = topic.reservation();
+  /** Lost decisions may have raised the reservation. {@code endOffset} is the highest known. */
+  static TopicDescriptor skipReservation(TopicDescriptor topic, long endOffset, long minOffset) {
     return topic.withReservation(
         new OffsetReservation(
             topic.getFirstOffset(),
-            OffsetReservation.skipUnknownOffsets(
-                Math.max(endOffset, last == null ? 0 : last.endOffset()))));
+            Math.max(minOffset, OffsetReservation.skipUnknownOffsets(endOffset))));
   }
 
   /**

@@ -58,7 +58,7 @@ public final class TopicOperations {
       topic =
           topic.withReservation(
               ReservationPlanner.startReservation(
-                  request.topic(), state.createCatalog().deletedTopics(), reservationStep));
+                  request.topic(), state.createCatalog(), reservationStep));
     }
     if (existing != null && existing.ageLimitSuspended()) {
       topic = topic.suspendAgeLimit();
@@ -91,7 +91,7 @@ public final class TopicOperations {
     var effects = new ArrayList<>(List.of(formatTopic(topic)));
     if (topic.getFirstOffset() > 0) {
       effects.add(
-          "Its logs start at offset %d, above all offsets of the deleted topic of that name."
+          "Its logs start at offset %d, above all offsets that an earlier topic of that name may have had."
               .formatted(topic.getFirstOffset()));
     }
     return AdminOutcome.createResult(request.preview(), changes, effects);

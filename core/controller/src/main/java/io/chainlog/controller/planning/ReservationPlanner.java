@@ -1,8 +1,8 @@
 package io.chainlog.controller.planning;
 
+import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.TopicDescriptor;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,16 +12,15 @@ import org.jspecify.annotations.Nullable;
 public final class ReservationPlanner {
   private ReservationPlanner() {}
 
-  /** Returns the reservation of a new topic, above all offsets of deleted topics with its name. */
-  public static OffsetReservation startReservation(
-      String name, List<TopicDescriptor> deletedTopics, long step) {
+  /** Returns the reservation of a new topic, above all offsets that its name may have had. */
+  public static OffsetReservation startReservation(String name, Catalog catalog, long step) {
     long firstOffset =
-        deletedTopics.stream()
+        catalog.deletedTopics().stream()
             .filter(topic -> topic.name().equals(name))
             .map(TopicDescriptor::reservation)
             .mapToLong(
                 last -> last == null ? OffsetReservation.UNKNOWN_OFFSET_COUNT : last.endOffset())
-            .reduce(0, Math::max);
+            .reduce(catalog.minFirstOffset(), Math::max);
     return new OffsetReservation(firstOffset, firstOffset).raiseEndOffset(firstOffset, step);
   }
 

@@ -355,7 +355,8 @@ public final class ClusterState {
         settings.clusterId(),
         settings.restore().baseEpoch(),
         ClusterVersion.encodeField(clusterVersion),
-        settings.quotas());
+        settings.quotas(),
+        settings.restore().minFirstOffset());
   }
 
   public long countExpectedNodes() {

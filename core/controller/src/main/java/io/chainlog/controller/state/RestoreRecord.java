@@ -29,6 +29,8 @@ import java.util.stream.Stream;
  *     or 0 if a halt has ended since
  * @param historyId random, and drawn at the end of each halt; 0 before the first. Two continuations
  *     of one backup therefore have different ids.
+ * @param minFirstOffset new topics start at no lower offset, because a history that a restore has
+ *     given up may have had topics of any name
  */
 public record RestoreRecord(
     long restoreId,
@@ -43,9 +45,11 @@ public record RestoreRecord(
         List<String> missingCatalogNodeIds,
     @JsonProperty(defaultValue = "0") long baseEpochTimeMs,
     @SinceVersion(ClusterVersion.RELEASE_1_2) long historyId,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) UnverifiedState unverified) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) UnverifiedState unverified,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) long minFirstOffset) {
   public static final RestoreRecord NONE =
-      new RestoreRecord(0, "", 0, 0, 0, false, List.of(), 0, List.of(), 0, 0, UnverifiedState.NONE);
+      new RestoreRecord(
+          0, "", 0, 0, 0, false, List.of(), 0, List.of(), 0, 0, UnverifiedState.NONE, 0);
 
   /** The components that {@link #editRecord} can change. */
   public static final class Editor {
@@ -56,6 +60,7 @@ public record RestoreRecord(
     public int minLogId;
     public long historyId;
     public UnverifiedState unverified;
+    public long minFirstOffset;
     private boolean awaitsNodes;
     private List<String> lostNodeIds;
     private long minAdminRevision;
@@ -70,6 +75,7 @@ public record RestoreRecord(
       minLogId = source.minLogId;
       historyId = source.historyId;
       unverified = source.unverified;
+      minFirstOffset = source.minFirstOffset;
       awaitsNodes = source.awaitsNodes;
       lostNodeIds = source.lostNodeIds;
       minAdminRevision = source.minAdminRevision;
@@ -103,7 +109,8 @@ public record RestoreRecord(
         next.missingCatalogNodeIds,
         next.baseEpochTimeMs,
         next.historyId,
-        next.unverified);
+        next.unverified,
+        next.minFirstOffset);
   }
 
   /** Clears what holds only during a halt. */

@@ -31,22 +31,26 @@ final class FetchVerifier {
           || !log.getEpochHistory().containsBatch(batch.getEpoch(), batch.getFirstOffset())) {
         break;
       }
-      if (batch.isGap()) {
-        OffsetRange missing = OffsetRanges.findRange(log.getMissingRanges(), nextOffset);
-        if (missing != null && source != null && canStoreGap(log, source, batch)) {
-          // This replica keeps any entries that it has inside the source's gap.
-          long endOffset = Math.min(missing.toOffset(), batch.getEndOffset());
-          long firstOffset = Math.max(missing.fromOffset(), batch.getFirstOffset());
-          selected.add(
-              GapWriter.createGap(
-                  log, new OffsetRange(firstOffset, endOffset), batch.getTimestampMs()));
-        }
+      RecordBatch own = batch.isGap() ? selectOwnGap(log, source, nextOffset, batch) : batch;
+      if (own == null) {
         break;
       }
-      selected.add(batch);
-      nextOffset = batch.getEndOffset();
+      selected.add(own);
+      nextOffset = own.getEndOffset();
     }
     return selected;
+  }
+
+  /** This replica keeps any entries that it has inside the source's gap. */
+  private static @Nullable RecordBatch selectOwnGap(
+      LogStore log, CopySources.@Nullable Source source, long offset, RecordBatch gap) {
+    OffsetRange missing = OffsetRanges.findRange(log.getMissingRanges(), offset);
+    if (missing == null || source == null || !canStoreGap(log, source, gap)) {
+      return null;
+    }
+    long firstOffset = Math.max(missing.fromOffset(), gap.getFirstOffset());
+    long endOffset = Math.min(missing.toOffset(), gap.getEndOffset());
+    return GapWriter.createGap(log, new OffsetRange(firstOffset, endOffset), gap.getTimestampMs());
   }
 
   /**

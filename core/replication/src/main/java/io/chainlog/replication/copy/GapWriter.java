@@ -5,8 +5,10 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.ClusterClock;
+import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.dedup.RequestIdExchange;
 import io.chainlog.storage.LogStore;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,17 +21,20 @@ import org.slf4j.LoggerFactory;
  */
 final class GapWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(GapWriter.class);
+  private static final int MAX_GAPS_PER_WRITE = 1024;
 
   private final LogStore log;
+  private final LogBounds bounds;
   private final ClusterClock clock;
   private final RequestIdExchange requestIds;
   private List<OffsetRange> searchedRanges = List.of();
   private boolean writing;
 
-  GapWriter(LogStore log, ClusterClock clock, RequestIdExchange requestIds) {
-    this.requestIds = requestIds;
-    this.log = log;
-    this.clock = clock;
+  GapWriter(CopyServices services) {
+    requestIds = services.requestIds();
+    log = services.log();
+    clock = services.clock();
+    bounds = services.bounds();
   }
 
   /** Returns a gap for as much of {@code range} as one batch can count. */
@@ -55,11 +60,27 @@ final class GapWriter {
     if (!log.hasDeduplicationState() && !requestIds.isSearching()) {
       lostRanges.forEach(range -> log.abandonRequestIds(range.fromOffset(), range.toOffset()));
     }
+    fillMissingRange(chain, lostRanges);
+  }
+
+  /**
+   * Stores the gaps again of which no holder has an intact copy. They hold no data, so that needs
+   * no operator. {@code chain} lists this replica as its first member.
+   */
+  void rewriteLostGaps(ChainConfiguration chain) {
+    List<OffsetRange> skippedRanges = bounds.listSkippedRanges();
+    // Without their request ids, a reference cannot become the head that stores them.
+    OffsetRanges.intersectRanges(skippedRanges, log.getMissingRanges())
+        .forEach(log::coverSkippedRange);
+    fillMissingRange(chain, OffsetRanges.mergeRanges(skippedRanges, bounds.listAcceptedLosses()));
+  }
+
+  private void fillMissingRange(ChainConfiguration chain, List<OffsetRange> gapRanges) {
     List<OffsetRange> missingRanges = log.getMissingRanges();
     if (!writing
         && clock.canAssignTimestamps()
         && log.getDurablePosition().epoch() == chain.epoch()) {
-      OffsetRanges.intersectRanges(lostRanges, missingRanges).stream()
+      OffsetRanges.intersectRanges(gapRanges, missingRanges).stream()
           .filter(range -> OffsetRanges.findRange(missingRanges, range.toOffset()) == null)
           .findFirst()
           .ifPresent(this::writeGap);
@@ -86,9 +107,18 @@ final class GapWriter {
               nextBatches.isEmpty()
                   ? Math.max(log.getLastTimestampMs(), clock.readTimestampMs())
                   : nextBatches.getFirst().getTimestampMs();
-          RecordBatch gap = createGap(log, range, timestampMs);
-          LOGGER.warn("logId={}: storing {} for an accepted data loss", log.getLogId(), gap);
-          log.fillBatches(List.of(gap), () -> writing = false);
+          var gaps = new ArrayList<RecordBatch>();
+          long offset = range.fromOffset();
+          while (offset < range.toOffset() && gaps.size() < MAX_GAPS_PER_WRITE) {
+            gaps.add(createGap(log, new OffsetRange(offset, range.toOffset()), timestampMs));
+            offset = gaps.getLast().getEndOffset();
+          }
+          LOGGER.warn(
+              "logId={}: storing a gap at offsets {} to {}",
+              log.getLogId(),
+              range.fromOffset(),
+              offset - 1);
+          log.fillBatches(gaps, () -> writing = false);
         });
   }
 }

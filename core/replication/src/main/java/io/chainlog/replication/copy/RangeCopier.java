@@ -73,7 +73,7 @@ public final class RangeCopier {
         new CopySources(
             services.log(), services.messenger(), services.scheduler(), services.table());
     this.readThroughLog = new ReadThroughLog(services, sources);
-    this.gapWriter = new GapWriter(log, services.clock(), services.requestIds());
+    this.gapWriter = new GapWriter(services);
     this.archiveCopier = new ArchiveCopier(services, this::recordCopy, this::computeLimitWaitNanos);
     this.archiveExtender = new ArchiveExtender(services);
     this.copiedBytes = new RateMeter(services.scheduler().getMonotonicNanos());
@@ -110,6 +110,9 @@ public final class RangeCopier {
     if (configuration != null
         && configuration.findMemberIndex(services.messenger().getIdentity()) == 0) {
       gapWriter.executeLoss(configuration);
+      if (ticksWithoutSource > 0) {
+        gapWriter.rewriteLostGaps(configuration);
+      }
     }
     List<OffsetRange> missingRanges = log.getMissingRanges();
     archiveCopier.handleTick(
@@ -283,9 +286,6 @@ public final class RangeCopier {
 
   /** Confines the streams to {@code selectedRanges}, and opens streams for the rest of those. */
   private void assignStreams() {
-    long stripeEntryCount =
-        Math.ceilDiv(
-            services.store().getDataFileBytes() / STRIPES_PER_DATA_FILE + 1, estimateEntryBytes());
     List<OffsetRange> unassignedRanges = selectedRanges;
     for (CopyStream stream : streams) {
       OffsetRange range = OffsetRanges.findRange(selectedRanges, stream.fromOffset);
@@ -293,8 +293,7 @@ public final class RangeCopier {
           range == null
               ? stream.fromOffset
               : Math.min(
-                  Math.min(stream.toOffset, range.toOffset()),
-                  stream.fromOffset + stripeEntryCount);
+                  Math.min(stream.toOffset, range.toOffset()), findStripeEnd(stream.fromOffset));
       unassignedRanges =
           OffsetRanges.subtractRanges(
               unassignedRanges, OffsetRanges.createRanges(stream.fromOffset, stream.toOffset));
@@ -302,8 +301,8 @@ public final class RangeCopier {
     for (OffsetRange range : unassignedRanges) {
       for (long offset = range.fromOffset();
           offset < range.toOffset();
-          offset += stripeEntryCount) {
-        if (!openStream(offset, Math.min(offset + stripeEntryCount, range.toOffset()))) {
+          offset = findStripeEnd(offset)) {
+        if (!openStream(offset, Math.min(findStripeEnd(offset), range.toOffset()))) {
           return;
         }
       }
@@ -318,6 +317,13 @@ public final class RangeCopier {
         longest.toOffset = middleOffset;
       }
     }
+  }
+
+  /** The gap after a restore has thousands of small batches, and is one stripe. */
+  private long findStripeEnd(long offset) {
+    OffsetRange gap = OffsetRanges.findRange(services.bounds().listSkippedRanges(), offset);
+    long stripeBytes = services.store().getDataFileBytes() / STRIPES_PER_DATA_FILE + 1;
+    return gap != null ? gap.toOffset() : offset + Math.ceilDiv(stripeBytes, estimateEntryBytes());
   }
 
   private boolean openStream(long fromOffset, long toOffset) {

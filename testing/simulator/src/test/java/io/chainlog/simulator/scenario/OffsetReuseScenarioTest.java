@@ -17,12 +17,14 @@ import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.fault.RecordDamage;
 import io.chainlog.simulator.invariant.RequestKey;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.Payloads;
 import io.chainlog.storage.memory.MemoryDirectory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** No offset is assigned twice after a loss, an adoption or the deletion of a topic. */
@@ -121,27 +123,44 @@ class OffsetReuseScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void leavesAGapInTheAdoptionOfABackup() {
+  void leavesAGapInEachAdoptionOfABackup() {
     startChain(3);
     runFor(2_000);
     List<SimulatedNode> nodes = cluster.getNodes();
     List<MemoryDirectory> backups =
         nodes.stream().map(node -> node.getDirectory().copySyncedState()).toList();
-    appendEntries(5);
-    nodes.forEach(SimulatedNode::losePower);
-    for (int index = 0; index < nodes.size(); index++) {
-      nodes.get(index).rollBackDisk(backups.get(index));
-    }
-    log.recordLostEnd(3);
-
     operator.setAdoptsNodeState(true);
-    operator.expectBackup();
-    cluster.getConsensus().restoreLog(0);
-    nodes.forEach(SimulatedNode::startProcess);
+    for (int restoreIndex = 0; restoreIndex < 2; restoreIndex++) {
+      appendEntries(4);
+      long lostOffset = appendEntry(createRequestId());
+      runFor(30_000);
+      nodes.forEach(SimulatedNode::losePower);
+      for (int index = 0; index < nodes.size(); index++) {
+        nodes.get(index).rollBackDisk(backups.get(index).copySyncedState());
+      }
+      log.recordLostEnd(3);
 
-    assertThat(appendEntry(createRequestId()))
-        .isEqualTo(STEP + OffsetReservation.UNKNOWN_OFFSET_COUNT);
+      operator.expectBackup();
+      cluster.getConsensus().restoreLog(0);
+      nodes.forEach(SimulatedNode::startProcess);
+
+      assertThat(appendEntry(createRequestId()))
+          .isGreaterThan(Math.max(lostOffset, OffsetReservation.UNKNOWN_OFFSET_COUNT));
+    }
     assertRecovery();
+
+    // The gap has over 10,000 batches, which a copy must not fetch one by one.
+    appendPastCache();
+    SimulatedNode tail = getMembers().getLast();
+    var fetchCount = new AtomicInteger();
+    network.dropMessages(
+        (_, _, message) ->
+            message instanceof PeerMessage.Fetch && fetchCount.incrementAndGet() < 0);
+    tail.wipeDisk();
+    tail.startProcess();
+    runFor(2_000);
+    waitUntil("the tail has copied the gap", operator::areChainsWhole);
+    assertThat(fetchCount.get()).isBetween(1, 1_000);
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -200,6 +219,44 @@ class OffsetReuseScenarioTest extends Scenario {
     assertThat(refusal.code()).isEqualTo(ErrorCode.OFFSET_TRIMMED);
     assertThat(DeletedOffsetMessage.findFirstOffset(refusal.message())).isEqualTo(STEP);
     assertThat(operator.getLogs().getFirst().startOffset()).isEqualTo(STEP);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void rewritesTheGapBelowARecreatedTopicThatIsDamagedOnEveryDisk() {
+    startChain(3);
+    operator.sendRequest(new AdminRequest.DeleteTopic(Operator.TOPIC, false));
+    waitUntil(
+        "the topic exists again", () -> operator.areChainsWhole() && getChain().logId() != LOG_ID);
+
+    assertRepairOfGap(getChain().logId(), new OffsetRange(0, STEP));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void rewritesTheGapOfALostEndThatIsDamagedOnEveryDisk() {
+    leaveOldDiskOfHead();
+    acceptLostEnd();
+    assertRecovery();
+
+    assertRepairOfGap(LOG_ID, new OffsetRange(3, STEP));
+  }
+
+  /** No operator acts. The scrubber finds the damage of a batch that no client reads. */
+  private void assertRepairOfGap(int logId, OffsetRange gap) {
+    runFor(10_000);
+    List<SimulatedNode> members = getMembers();
+    for (SimulatedNode member : members) {
+      RecordDamage.damageEntry(member.getDirectory(), logId, gap.fromOffset(), loop.getRandom());
+    }
+    members.forEach(Scenario::restartNode);
+
+    runFor(30_000);
+
+    waitUntil("the chain is whole", operator::areChainsWhole);
+    for (SimulatedNode member : getMembers()) {
+      assertThat(RecordDamage.listBatches(member.getDirectory()))
+          .anyMatch(stored -> stored.record().batch().isGap());
+      assertThat(member.getProcess().findReplica(logId).getGapRanges()).containsExactly(gap);
+    }
   }
 
   @RepeatedTest(SEED_COUNT)

@@ -1,0 +1,146 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.Catalog;
+import io.chainlog.cluster.CatalogRecord;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.StateCodec;
+import io.chainlog.testkit.ExpectedFailure;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The offsets of a whole cluster that is restored from a backup of its nodes. */
+class BackupOffsetsTest {
+  private static final String LATER_TOPIC = "later";
+
+  private final ModelCluster cluster = ModelCluster.startCluster(3, 1, 0);
+
+  private record NodeBackup(CatalogRecord.Stored catalog, Map<Integer, LogPosition> positions) {}
+
+  private List<NodeBackup> createBackup() {
+    cluster.runFor(1000);
+    return cluster.nodes.stream()
+        .map(
+            node -> {
+              var positions = new HashMap<Integer, LogPosition>();
+              node.replicas.forEach((logId, replica) -> positions.put(logId, replica.position));
+              return new NodeBackup(node.catalog, positions);
+            })
+        .toList();
+  }
+
+  private void startFromBackup(List<NodeBackup> backup) {
+    cluster.core.handleLeadershipLoss();
+    for (ModelNode node : cluster.nodes) {
+      NodeBackup saved = backup.get(cluster.nodes.indexOf(node));
+      node.killProcess();
+      node.catalog = saved.catalog();
+      node.replicas.keySet().retainAll(saved.positions().keySet());
+      node.replicas.forEach((logId, replica) -> replica.position = saved.positions().get(logId));
+      node.startProcess();
+    }
+    cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+    cluster.runFor(5000);
+  }
+
+  /** Returns the offset at which log 0 continues. */
+  private long restoreBackup(List<NodeBackup> backup, boolean fromBackup) {
+    startFromBackup(backup);
+    assertThat(cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false, fromBackup)))
+        .isInstanceOf(AdminResponse.Result.class);
+    cluster.waitUntilWhole(10_000);
+    return cluster.nodes.getFirst().catalog.catalog().losses().stream()
+        .filter(loss -> loss.logId() == 0)
+        .mapToLong(Catalog.AcceptedLoss::gapEndOffset)
+        .reduce(cluster.endOffset, Math::max);
+  }
+
+  private OffsetReservation createLaterTopic() {
+    cluster.sendAdmin(new AdminRequest.CreateTopic(LATER_TOPIC, 1, 3, 2, 0, 0));
+    cluster.waitUntilWhole(5000);
+    return cluster.listTopics().stream()
+        .filter(topic -> topic.name().equals(LATER_TOPIC))
+        .findAny()
+        .orElseThrow()
+        .reservation();
+  }
+
+  @Test
+  void startsTopicThatTheBackupLacksAboveItsLostOffsets() {
+    List<NodeBackup> backup = createBackup();
+    long lostEndOffset = createLaterTopic().endOffset();
+
+    restoreBackup(backup, true);
+
+    assertThat(createLaterTopic().firstOffset()).isGreaterThanOrEqualTo(lostEndOffset);
+  }
+
+  @Test
+  void startsTopicThatTheBackupHasAsDeletedAboveItsLostOffsets() {
+    createLaterTopic();
+    cluster.sendAdmin(new AdminRequest.DeleteTopic(LATER_TOPIC, false));
+    List<NodeBackup> backup = createBackup();
+    long lostEndOffset = createLaterTopic().endOffset();
+
+    restoreBackup(backup, true);
+
+    assertThat(createLaterTopic().firstOffset()).isGreaterThanOrEqualTo(lostEndOffset);
+  }
+
+  @Test
+  void keepsTheFirstOffsetOfNewTopicsThroughALaterLossOfTheControllers() {
+    long resumeOffset = restoreBackup(createBackup(), true);
+
+    restoreBackup(createBackup(), false);
+
+    assertThat(createLaterTopic().firstOffset()).isEqualTo(resumeOffset);
+  }
+
+  /** Each history runs for a minute, in which no log assigns 400,000 offsets a second. */
+  @Test
+  void continuesAboveEveryEarlierRestoreOfAnyBackup() {
+    List<NodeBackup> olderBackup = createBackup();
+    List<NodeBackup> backup = createBackup();
+    long lostEndOffset = 0;
+    for (int restoreIndex = 0; restoreIndex < 5; restoreIndex++) {
+      if (restoreIndex == 3) {
+        backup = createBackup();
+      }
+
+      long resumeOffset = restoreBackup(restoreIndex == 2 ? olderBackup : backup, true);
+
+      assertThat(resumeOffset).as("restoreIndex=%d", restoreIndex).isGreaterThan(lostEndOffset);
+      cluster.runFor(60_000);
+      lostEndOffset = resumeOffset + 60 * 400_000;
+    }
+  }
+
+  @Test
+  void previewsTheOptionIfEveryNodeHasRestarted() {
+    startFromBackup(createBackup());
+
+    assertThat(cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), true)).toString())
+        .contains("add --from-backup");
+  }
+
+  /** The disks equal those of a cluster that has assigned nothing since, and must leave no gap. */
+  @Test
+  @ExpectedFailure(bug = "backup-offsets", message = "next offset after an undeclared restore")
+  void assignsNoOffsetAgainAfterARestoreThatNobodyDeclares() {
+    List<NodeBackup> backup = createBackup();
+    cluster.endOffset = 5000;
+    cluster.runFor(2000);
+    cluster.endOffset = 1000;
+
+    assertThat(restoreBackup(backup, false))
+        .as("next offset after an undeclared restore")
+        .isGreaterThanOrEqualTo(5000);
+  }
+}
