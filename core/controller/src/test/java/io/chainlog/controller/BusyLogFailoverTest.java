@@ -5,12 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A log whose own backlog delays its members' probes. Times are those of the model. */
+/** A log with a high rate of appends. Times are those of the model. */
 class BusyLogFailoverTest {
   private final ModelCluster cluster = ModelCluster.startCluster(5, 1, 8L << 30);
   private final ModelNode head = cluster.getMember(0);
   private final ModelNode middle = cluster.getMember(1);
-  private final ModelNode tail = cluster.getMember(2);
 
   @BeforeEach
   void reportHighRate() {
@@ -19,25 +18,40 @@ class BusyLogFailoverTest {
   }
 
   @Test
-  void keepsPollingMembersBehindBackloggedLink() {
-    cluster.cutLink(middle, tail);
-    cluster.runFor(600);
-    cluster.nodes.forEach(node -> node.unreachableNodes.clear());
-    cluster.runFor(1000);
+  void backsOffWhileEachRemovalIsFollowedByAnother() {
+    delayLinksRepeatedly(20);
+    int changeCount = cluster.getChanges().size();
 
-    assertThat(cluster.getChanges()).isEmpty();
+    delayLinksRepeatedly(10);
+
+    assertThat(changeCount).isBetween(3, 10);
+    assertThat(cluster.getChanges()).hasSize(changeCount);
   }
 
   @Test
-  void removesPollingMemberAfterOneSecond() {
+  void removesCrashedAndPausedMembersDuringABackoff() {
+    delayLinksRepeatedly(20);
+    ModelNode crashed = cluster.getMember(1);
+    crashed.killProcess();
+    cluster.waitUntil(40, () -> !cluster.getMemberIds().contains(crashed.id));
+    cluster.waitUntil(5000, () -> cluster.getMemberIds().size() == 3);
+
+    ModelNode paused = cluster.getMember(1);
+    paused.paused = true;
+
+    cluster.waitUntil(1200, () -> !cluster.getMemberIds().contains(paused.id));
+  }
+
+  @Test
+  void removesMemberThatIsCutOffFromItsPeers() {
     cluster.isolateFromNodes(middle);
-    waitUntilRemoval(1100, middle);
+    waitUntilRemoval(130, middle);
   }
 
   @Test
-  void removesPausedMemberOnceItsPollIsOverdue() {
+  void removesPausedHeadBeforeItsPollIsOverdue() {
     head.paused = true;
-    waitUntilRemoval(250, head);
+    waitUntilRemoval(130, head);
   }
 
   @Test
@@ -49,7 +63,17 @@ class BusyLogFailoverTest {
   @Test
   void removesMemberWithStalledDisk() {
     middle.diskStalled = true;
-    waitUntilRemoval(320, middle);
+    waitUntilRemoval(130, middle);
+  }
+
+  /** Cuts the link between the present middle and tail for 600 ms of every 1,500. */
+  private void delayLinksRepeatedly(int count) {
+    for (int index = 0; index < count; index++) {
+      cluster.cutLink(cluster.getMember(1), cluster.getMember(2));
+      cluster.runFor(600);
+      cluster.nodes.forEach(node -> node.unreachableNodes.clear());
+      cluster.runFor(900);
+    }
   }
 
   private void waitUntilRemoval(long timeoutMs, ModelNode member) {

@@ -14,12 +14,15 @@ public record ChainActivity(
   public static final ChainActivity IDLE = new ChainActivity(false, 0, false, HeadComplaint.NONE);
   public static final ChainActivity BUSY = new ChainActivity(true, 0, false, HeadComplaint.NONE);
 
-  /** Why a head that works should hand over, in ascending order of urgency. */
+  /** Why the clients of a running head are late. */
   public enum HeadComplaint {
     NONE,
-    /** It is much slower than the other peers, and no reconnect of the clients explains that. */
+    /** Only nodes of 1.1.0 send it, and it has no effect. */
     SLOW,
-    /** The chain commits promptly, yet many clients are late: they queue in front of the head. */
+    /**
+     * From a follower: many clients are late, although the chain commits promptly. From the head:
+     * its own work explains late clients, so it must keep its role.
+     */
     OVERLOADED,
     /** Clients are late, and the head admits no append at all. */
     UNREACHABLE

@@ -1,5 +1,6 @@
 package io.chainlog.cluster;
 
+import io.chainlog.cluster.wire.SinceVersion;
 import io.chainlog.cluster.wire.Tag;
 import io.chainlog.protocol.RecordBatch;
 import java.util.List;
@@ -154,6 +155,14 @@ public sealed interface PeerMessage {
   @Tag(14)
   record ProbeReply(long sequence, long pendingSyncNanos, long recentSyncNanos)
       implements NodeMessage {}
+
+  /**
+   * Tests whether a process runs while its {@link Probe} is late. It has a connection of its own,
+   * on which a thread without other work returns it. Only the returned message reaches a core.
+   */
+  @Tag(19)
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record Echo(long sequence) implements NodeMessage {}
 
   /**
    * The sender is receiving frames from {@code sourceId}, behind which probes and later batches

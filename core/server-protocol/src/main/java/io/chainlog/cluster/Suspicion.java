@@ -1,5 +1,7 @@
 package io.chainlog.cluster;
 
+import io.chainlog.cluster.wire.SinceVersion;
+
 /**
  * A node's evidence against one peer, for all the logs that they share. It is withdrawn by
  * omission. Nodes keep the history behind it, so a new controller leader has it with the next poll.
@@ -24,7 +26,10 @@ public record Suspicion(
     int meanDelayMs,
     long transferBytesPerSecond) {
 
-  /** A busy head is removed at a delay within {@code STALLED}, so that is reported in steps. */
+  /**
+   * A head with a stalled disk is removed at a delay within {@code STALLED}, so that is reported in
+   * steps.
+   */
   private static final int DELAY_STEP_MS = 10;
 
   /**
@@ -48,10 +53,13 @@ public record Suspicion(
   public enum Reason {
     /** The connection was closed or refused, and nothing has arrived since. */
     DISCONNECTED,
-    /** A probe took, or has been unanswered for, longer than the link's normal round trip. */
+    /** An answer is overdue, and none has arrived since. */
     SILENT,
     /** Its sync is taking long, while the reporter's syncs complete. */
-    DISK_STALLED
+    DISK_STALLED,
+    /** Its batches arrive, but the link has been their bottleneck for seconds. */
+    @SinceVersion(ClusterVersion.RELEASE_1_2)
+    SATURATED
   }
 
   /** Whether the suspect is usually or repeatedly much slower than the reporter's other peers. */
@@ -69,10 +77,12 @@ public record Suspicion(
     }
   }
 
-  /** Returns the suspicion of a peer without a history. */
+  /** Returns the suspicion of a peer without a history. One that has failed has a delay of 1 s. */
   public static Suspicion createSuspicion(NodeIdentity suspect, Severity severity, Reason reason) {
     Severity recentSeverity = severity == Severity.FAILED ? Severity.STALLED : severity;
-    return new Suspicion(suspect, severity, reason, 0, recentSeverity, Slowness.NONE, false, 0, 0);
+    int delayMs = severity == Severity.FAILED ? 1000 : 0;
+    return new Suspicion(
+        suspect, severity, reason, delayMs, recentSeverity, Slowness.NONE, false, 0, 0);
   }
 
   /** Returns whether the suspect is delayed now, and not only on probation. */

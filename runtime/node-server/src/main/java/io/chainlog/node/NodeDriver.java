@@ -30,6 +30,7 @@ import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.security.CredentialClock;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Connects a {@link NodeCore} to the sockets of its clients, peers and controllers. */
 final class NodeDriver implements NodeEnvironment {
@@ -39,8 +40,8 @@ final class NodeDriver implements NodeEnvironment {
   private final PeerSender peerSender;
   private final PollSender pollSender;
   private final ClientListener clientListener;
-  private final ClientDelayProbe delayProbe;
   private final UtilizationSampler utilizationSampler;
+  private final List<NodeLoop> clientLoops;
   private final CredentialClock credentialClock;
   private final RelayRoutes relayRoutes;
 
@@ -71,18 +72,17 @@ final class NodeDriver implements NodeEnvironment {
         new NodeCore(
             descriptor, config.controllerAddresses(), store, catalogFile, runtime.coreLoop(), this);
     relayRoutes = RelayRoutes.createForNode(descriptor, runtime.sockets().getSecurity());
-    peerSender = new PeerSender(runtime, core::handlePeerDisconnect);
+    peerSender = new PeerSender(runtime, core::handlePeerDisconnect, core::handlePeerMessage);
     pollSender = new PollSender(runtime, this::handlePollReply, core::handleControllerDisconnect);
     var backend = new NodeBackend(runtime, core);
     clientListener = new ClientListener(ClientPort.createPort(runtime), clientLoops, _ -> backend);
-    delayProbe = new ClientDelayProbe(runtime.coreLoop(), clientLoops, core.getDelays());
+    this.clientLoops = clientLoops;
   }
 
   /** Binds both ports before the first poll advertises them. */
   void startDriver() throws IOException {
     runtime.coreLoop().execute(core::startNode);
     runtime.coreLoop().execute(utilizationSampler::startSampling);
-    runtime.coreLoop().execute(delayProbe::probeNextLoop);
     clientListener.startListening();
     new PeerAcceptor(
             runtime,
@@ -139,6 +139,14 @@ final class NodeDriver implements NodeEnvironment {
   @Override
   public long getChainBacklogNanos() {
     return peerSender.getBacklogNanos();
+  }
+
+  @Override
+  public void submitThroughClientThreads(Runnable task) {
+    NodeLoop clientLoop = clientLoops.get(ThreadLocalRandom.current().nextInt(clientLoops.size()));
+    runtime
+        .handshakeGroup()
+        .execute(() -> clientLoop.execute(() -> runtime.coreLoop().execute(task)));
   }
 
   @Override

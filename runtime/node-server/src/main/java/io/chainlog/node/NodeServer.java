@@ -127,7 +127,7 @@ public final class NodeServer implements AutoCloseable {
             instrumentation.getStorageOptions(),
             random);
 
-    EventLoopGroup backgroundGroup = resources.createGroup("background", 2);
+    EventLoopGroup backgroundGroup = resources.createGroup("background", 3);
     List<NodeLoop> clientLoops =
         IntStream.range(0, config.clientThreadCount())
             .mapToObj(index -> new NodeLoop("client-" + index, CLIENT_INTERVAL_NANOS, stopRequest))
@@ -148,6 +148,7 @@ public final class NodeServer implements AutoCloseable {
             new Sockets(security),
             instrumentation,
             coreLoop,
+            backgroundGroup.next(),
             backgroundGroup.next(),
             backgroundGroup.next(),
             handshakeGroup,

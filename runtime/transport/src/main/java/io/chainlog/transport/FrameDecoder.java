@@ -21,7 +21,7 @@ public final class FrameDecoder extends ByteToMessageDecoder {
     void handleFrame(ByteBuf input, int frameBytes);
   }
 
-  /** Learns of each read that continues a frame or leaves one incomplete. */
+  /** Learns of each round of reads that continues a frame or leaves one incomplete. */
   public interface ProgressListener {
     /**
      * {@code pendingFrameBytes} is the size of the frame that is now incomplete: 0 if there is
@@ -35,7 +35,8 @@ public final class FrameDecoder extends ByteToMessageDecoder {
   private @Nullable ProgressListener progressListener;
   private int pendingFrameBytes;
   private int bufferedBytes;
-  private boolean hasDecoded;
+  private int bufferedFrameBytes;
+  private int readBytes;
 
   public FrameDecoder(int maxFrameBytes, FrameHandler handler) {
     this.maxFrameBytes = maxFrameBytes;
@@ -55,19 +56,17 @@ public final class FrameDecoder extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     try {
-      int byteCount = input.readableBytes() - bufferedBytes;
+      readBytes += input.readableBytes() - bufferedBytes;
       int frameBytes;
       while ((frameBytes = FrameFormat.findFrameBytes(input, maxFrameBytes)) >= 0) {
 
         handler.handleFrame(input, frameBytes);
       }
-      hasDecoded = true;
       bufferedBytes = input.readableBytes();
-      reportProgress(
-          byteCount,
+      bufferedFrameBytes =
           bufferedBytes < FrameFormat.LENGTH_BYTES
               ? Math.min(bufferedBytes, 1)
-              : FrameFormat.LENGTH_BYTES + input.getInt(input.readerIndex()));
+              : FrameFormat.LENGTH_BYTES + input.getInt(input.readerIndex());
     } catch (RuntimeException exception) {
       // The remaining bytes would be decoded again when the channel closes.
       input.skipBytes(input.readableBytes());
@@ -77,11 +76,9 @@ public final class FrameDecoder extends ByteToMessageDecoder {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-    if (!hasDecoded) {
-      // TLS holds the bytes back until their record is complete.
-      reportProgress(0, Math.max(pendingFrameBytes, 1));
-    }
-    hasDecoded = false;
+    // TLS holds the bytes back until their record is complete.
+    reportProgress(readBytes, readBytes > 0 ? bufferedFrameBytes : Math.max(pendingFrameBytes, 1));
+    readBytes = 0;
     super.channelReadComplete(context);
   }
 

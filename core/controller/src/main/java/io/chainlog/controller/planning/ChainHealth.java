@@ -193,12 +193,7 @@ public final class ChainHealth {
     int reporterCount = 0;
     for (ReplicaView reporter : view.replicas().values()) {
       Suspicion suspicion = reporter.node().findSuspicion(member.getIdentity());
-      reporterCount +=
-          suspicion != null
-                  && suspicion.slowness().isAtLeast(slowness)
-                  && suspicion.meanDelayMs() >= ChangeCost.estimateTolerableMeanMs(member)
-              ? 1
-              : 0;
+      reporterCount += suspicion != null && suspicion.slowness().isAtLeast(slowness) ? 1 : 0;
     }
     return reporterCount >= 2 && view.isBusy();
   }
@@ -209,6 +204,7 @@ public final class ChainHealth {
    */
   private boolean isDueForSlownessRemoval(ReplicaView member) {
     return !view.isHead(member)
+        && (!view.inBackoff() || workingMembers.size() > view.topic().chainLength())
         && isSlow(member, Slowness.PRESENT)
         && ((isSlow(member, Slowness.LASTING) && view.isFullyReplicated())
             || !Admission.listStandbys(view, workingMembers, member).isEmpty());

@@ -1,5 +1,6 @@
 package io.chainlog.controller.planning;
 
+import io.chainlog.cluster.ChainActivity.HeadComplaint;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeIdentity;
@@ -30,7 +31,7 @@ import java.util.stream.Stream;
  *     a poll timeout alone removes no member, unless requests wait for the epoch to become active
  * @param headAgeMs the time since this leader saw the head change, or {@link Long#MAX_VALUE}
  * @param shortMs for how long the chain has had fewer than {@code chainLength} members, or 0
- * @param inBackoff whether recent reconfigurations gained nothing, so that optional ones must wait
+ * @param backoffMs the length of the present backoff after changes that gained nothing, or 0
  * @param replicas every holder, by node id
  */
 public record ChainView(
@@ -43,7 +44,7 @@ public record ChainView(
     boolean correlatedPollTimeout,
     long headAgeMs,
     long shortMs,
-    boolean inBackoff,
+    long backoffMs,
     SortedMap<String, ReplicaView> replicas) {
 
   /** A smaller difference between two replicas does not pay for an epoch. */
@@ -60,7 +61,7 @@ public record ChainView(
         correlatedPollTimeout,
         headAgeMs,
         shortMs,
-        inBackoff,
+        backoffMs,
         replicas);
   }
 
@@ -85,6 +86,18 @@ public record ChainView(
   /** Returns the members that have not restarted, from head to tail. */
   public List<ReplicaView> getRegisteredMembers() {
     return selectRegistered(log.getMemberIdentities());
+  }
+
+  /** Returns whether optional reconfigurations must wait. */
+  public boolean inBackoff() {
+    return backoffMs > 0;
+  }
+
+  /** Returns whether the head reports that its own work explains late clients. */
+  public boolean hasBacklog() {
+    return !log.chain().members().isEmpty()
+        && getReplica(log.getMemberIdentities().getFirst()).getActivity(getEpoch()).headComplaint()
+            == HeadComplaint.OVERLOADED;
   }
 
   public long countLiveMembers() {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Members that restarted, diverged or were declared lost, or that cannot reach the controller
  *       when their role needs it.
  *   <li>Repeatedly, the member that explains the most suspicions, if their severity justifies the
- *       cost of its removal.
+ *       cost of its removal, and their delay outweighs the log's backoff.
  *   <li>If the chain does not commit and nothing else explains it, the {@link StallRule}.
  * </ol>
  */
@@ -84,14 +84,10 @@ public final class FailureDetector {
     boolean isStalled = stallMs >= Timeouts.COMMIT_STALL_MS;
     var graph = new SuspicionGraph(view, remaining);
     if (isStalled || !isFullyPartitioned(graph)) {
-      long queueingMs = isStalled ? 0 : ChangeCost.estimateQueueingMs(remaining);
       for (ReplicaView culprit; (culprit = findCulprit(graph)) != null; ) {
-        Severity required =
-            isStalled
-                ? Severity.LATE
-                : getRequiredSeverity(culprit, graph.getLongestDelayMs(culprit));
-        if (graph.assessEvidence(culprit).isAtLeast(required)
-            && !graph.isExplainedByQueueing(culprit, queueingMs)) {
+        if (isStalled
+            ? graph.assessEvidence(culprit).isAtLeast(Severity.LATE)
+            : justifiesRemoval(graph, culprit)) {
           markFailed(culprit, graph.formatEvidence(culprit));
         }
         graph.removeReplica(culprit);
@@ -130,7 +126,16 @@ public final class FailureDetector {
         .orElse(null);
   }
 
-  private Severity getRequiredSeverity(ReplicaView member, long delayMs) {
+  /** The longer the log's backoff, the longer the delay that it tolerates: 62 ms, 250 ms or 1 s. */
+  private boolean justifiesRemoval(SuspicionGraph graph, ReplicaView member) {
+    long toleratedMs = Math.min(view.backoffMs() / 16, Timeouts.MAX_TOLERATED_DELAY_MS);
+    boolean isDeferred =
+        graph.getLongestDelayMs(member) < toleratedMs && !graph.isDisconnected(member);
+    return !isDeferred
+        && graph.assessEvidence(member).isAtLeast(getRequiredSeverity(graph, member));
+  }
+
+  private Severity getRequiredSeverity(SuspicionGraph graph, ReplicaView member) {
     List<ReplicaView> others =
         remaining.stream().filter(other -> !other.isSameNode(member)).toList();
     var nextMembers = new ArrayList<>(others);
@@ -140,15 +145,17 @@ public final class FailureDetector {
     }
     if (view.isHead(member)) {
       // A new head is slow while it absorbs the clients and the backlog of the previous one.
-      return view.headAgeMs() < Timeouts.NEW_HEAD_MS
-              || delayMs < ChangeCost.estimateHeadRemovalMs(member)
+      return (view.headAgeMs() < Timeouts.NEW_HEAD_MS && !graph.isSilentSuspect(member))
+              || graph.hasOnlyBriefDiskStall(member)
               || others.stream().noneMatch(other -> ChainPlanner.canBecomeHead(view, other))
           ? Severity.FAILED
           : Severity.STALLED;
     }
+    // A backlog delays every member, and healthy disks have late syncs.
     int vacancyCount = view.topic().chainLength() - others.size();
     return Admission.listStandbys(view, remaining, member).size() >= Math.max(1, vacancyCount)
-            && delayMs >= ChangeCost.estimateSwapMs(member)
+            && !view.hasBacklog()
+            && !graph.hasOnlyBriefDiskStall(member)
         ? Severity.LATE
         : Severity.STALLED;
   }

@@ -10,9 +10,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the role of a head that works, but is slow, overloaded or not reached by its clients. The
- * former head is then reported as unfit, with an exponential backoff, so a log that overloads every
- * member does not circulate among them.
+ * Moves the role of a head that runs, but is slow or not reached by its clients. A head that is
+ * busy keeps it. The former head is then reported as unfit, with an exponential backoff, so the
+ * role does not return to it.
  */
 final class HandoverPlanner {
 
@@ -33,7 +33,7 @@ final class HandoverPlanner {
             .map(member -> member.getActivity(view.getEpoch()).headComplaint())
             .max(Comparator.naturalOrder())
             .orElse(HeadComplaint.NONE);
-    String fault = findFault(health, head, complaint, placement.getLoads());
+    String fault = findFault(health, head, complaint);
     if (fault == null) {
       return null;
     }
@@ -56,7 +56,11 @@ final class HandoverPlanner {
   }
 
   private static @Nullable String findFault(
-      ChainHealth health, ReplicaView head, HeadComplaint complaint, NodeLoads loads) {
+      ChainHealth health, ReplicaView head, HeadComplaint complaint) {
+    // The report of a head that is too busy to poll on time may be outdated.
+    if (health.getView().hasBacklog() || head.node().getPollAgeMs() >= Timeouts.OVERDUE_POLL_MS) {
+      return null;
+    }
     // Another head would refuse appends for the same reason.
     boolean canAdmit =
         !isBlockedByRepair(health.getView(), head)
@@ -70,38 +74,21 @@ final class HandoverPlanner {
       return null;
     }
     if (complaint == HeadComplaint.OVERLOADED && canAdmit) {
-      return "keeps many clients waiting, although the chain commits promptly";
+      return "is not busy, but many of its clients are late";
     }
-    if (ChangeCost.isHandoverCheap(head, loads.countHeads(head.getId()))
-        && isOnlySlowMember(health)) {
-      return head.node().formatSlowness();
-    }
-    // A loaded head is always slower than its followers, and so would its successor be.
-    // A reconnect of all clients slows it for a second or two.
-    long minimumDelayMs = ChangeCost.estimateHeadChangeMs(head) / 2;
-    boolean isHarmful =
-        health.getWorkingMembers().stream()
-            .skip(1)
-            .map(member -> member.node().findSuspicion(head.getIdentity()))
-            .allMatch(suspicion -> suspicion != null && suspicion.meanDelayMs() >= minimumDelayMs);
-    return isHarmful && health.isSlow(head, Suspicion.Slowness.LASTING)
+    return health.isSlow(head, Suspicion.Slowness.LASTING)
+            || (health.isSlow(head, Suspicion.Slowness.PRESENT) && areFollowersPrompt(health))
         ? head.node().formatSlowness()
         : null;
   }
 
-  /**
-   * Returns whether at least two followers exist, and all find the head slow and each other prompt.
-   * Otherwise a link or the whole cluster may be slow, which another head would not change.
-   */
-  private static boolean isOnlySlowMember(ChainHealth health) {
+  /** Otherwise a link or the whole cluster may be slow, which another head would not change. */
+  private static boolean areFollowersPrompt(ChainHealth health) {
     List<ReplicaView> followers = health.getWorkingMembers().stream().skip(1).toList();
     return followers.size() >= 2
         && followers.stream()
             .allMatch(
-                reporter ->
-                    reporter.getActivity(health.getView().getEpoch()).headComplaint()
-                            != HeadComplaint.NONE
-                        && followers.stream().noneMatch(peer -> reportsDelays(reporter, peer)));
+                reporter -> followers.stream().noneMatch(peer -> reportsDelays(reporter, peer)));
   }
 
   private static boolean reportsDelays(ReplicaView reporter, ReplicaView peer) {

@@ -14,7 +14,7 @@ final class SlowLinks {
   private record Link(ReplicaView sender, ReplicaView receiver, long bytesPerSecond) {}
 
   /** A link above this multiple of the lowest rate has another cause, such as an earlier burst. */
-  private static final double MAX_RATE_FACTOR = 1.5;
+  private static final double MAX_RATE_FACTOR = 1.25;
 
   private final List<Link> links = new ArrayList<>();
 

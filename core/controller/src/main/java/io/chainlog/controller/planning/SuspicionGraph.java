@@ -96,31 +96,22 @@ final class SuspicionGraph {
     return stalledLinkReportCount >= 2 ? Severity.LATE : Severity.NONE;
   }
 
-  /**
-   * A disk's delay counts half, because a stalled disk resumes far more often than a silent node.
-   */
-  long getLongestDelayMs(ReplicaView member) {
-    return listSuspicionsOf(member).stream()
-        .mapToInt(found -> found.delayMs() / (found.reason() == Reason.DISK_STALLED ? 2 : 1))
-        .max()
-        .orElse(0);
+  /** Returns whether a closed connection implicates {@code member}. */
+  boolean isDisconnected(ReplicaView member) {
+    return listEdges(member).anyMatch(edge -> edge.suspicion().reason() == Reason.DISCONNECTED);
   }
 
-  /**
-   * Returns whether queues of {@code queueingMs} explain the suspicions of a member that still
-   * polls. They explain neither a closed connection nor a long stall of its disk.
-   */
-  boolean isExplainedByQueueing(ReplicaView member, long queueingMs) {
-    return queueingMs > 0
-        && !isSilentSuspect(member)
-        && listSuspicionsOf(member).stream()
-            .allMatch(
-                found ->
-                    switch (found.reason()) {
-                      case DISCONNECTED -> false;
-                      case DISK_STALLED -> found.delayMs() < queueingMs / 4;
-                      default -> found.delayMs() < queueingMs;
-                    });
+  long getLongestDelayMs(ReplicaView member) {
+    return listEdges(member).mapToInt(edge -> edge.suspicion().delayMs()).max().orElse(0);
+  }
+
+  /** A stalled disk resumes far more often than a silent node. */
+  boolean hasOnlyBriefDiskStall(ReplicaView member) {
+    return listSuspicionsOf(member).stream()
+        .allMatch(
+            found ->
+                found.reason() == Reason.DISK_STALLED
+                    && found.delayMs() < Timeouts.HEAD_DISK_STALL_MS);
   }
 
   String formatEvidence(ReplicaView member) {
@@ -147,7 +138,8 @@ final class SuspicionGraph {
 
   /** A reporter is not blamed while its suspect may yet turn out to have stopped polling. */
   private static boolean isConclusive(Edge edge, ReplicaView member) {
-    return edge.suspicion().severity() == Severity.FAILED
+    return (edge.suspicion().severity() == Severity.FAILED
+            || edge.suspicion().reason() == Reason.SATURATED)
         && (edge.suspect().isSameNode(member)
             || edge.suspect().node().getPollAgeMs() < Timeouts.OVERDUE_POLL_MS);
   }
@@ -173,6 +165,7 @@ final class SuspicionGraph {
     Suspicion suspicion = reporter.node().findSuspicion(suspect.getIdentity());
     if (suspicion != null
         && suspicion.isCurrent()
+        && (suspicion.reason() != Reason.SATURATED || (view.isBusy() && !view.inBackoff()))
         && reporter.node().getPollAgeMs() < Timeouts.SUSPICION_EXPIRY_MS) {
       edges.add(new Edge(reporter, suspect, suspicion));
     }

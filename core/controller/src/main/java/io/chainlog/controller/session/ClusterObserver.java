@@ -229,7 +229,7 @@ public final class ClusterObserver {
         correlatedPollTimeout,
         timers.measureHeadAgeMs(nowMs),
         timers.measureShortMs(state.getTopicOfLog(log).value().chainLength(), nowMs),
-        timers.getBudget().isInBackoff(nowMs),
+        timers.getBudget().getBackoffMs(nowMs),
         replicas);
   }
 

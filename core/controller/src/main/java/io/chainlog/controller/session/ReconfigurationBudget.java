@@ -24,7 +24,8 @@ final class ReconfigurationBudget {
     backoffEndMs = nowMs + backoffMs;
   }
 
-  boolean isInBackoff(long nowMs) {
-    return nowMs < backoffEndMs;
+  /** Returns the whole length of the present backoff, or 0 if it has ended. */
+  long getBackoffMs(long nowMs) {
+    return nowMs < backoffEndMs ? backoffMs : 0;
   }
 }

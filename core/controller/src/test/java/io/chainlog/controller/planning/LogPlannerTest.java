@@ -176,8 +176,7 @@ class LogPlannerTest {
     LogRecord log = LogRecord.createLog("t", 0, 0, 1, members).editLog().fenceEpoch(0).buildLog();
 
     Change.PutLog change =
-        new RecoveryPlanner(
-                new ChainView(log, TOPIC, 1, 0, 0, 5000, false, 0, 5000, false, replicas))
+        new RecoveryPlanner(new ChainView(log, TOPIC, 1, 0, 0, 5000, false, 0, 5000, 0, replicas))
             .planRecovery();
 
     assertThat(change.log().getMemberIds()).startsWith("B");
@@ -224,7 +223,7 @@ class LogPlannerTest {
 
     log = log.editLog().setLearners(List.of(createIdentity("D"))).buildLog();
     var health =
-        new ChainHealth(new ChainView(log, TOPIC, 1, 0, 0, 100, false, 0, 100, false, replicas));
+        new ChainHealth(new ChainView(log, TOPIC, 1, 0, 0, 100, false, 0, 100, 0, replicas));
 
     assertThat(health.getFailures()).isEmpty();
     assertThat(LearnerPlanner.planLearners(health, placement)).containsExactly(replicas.get("D"));
@@ -264,7 +263,7 @@ class LogPlannerTest {
     replicas.put(
         "C", createReplica("C", Condition.HEALTHY, Status.IDLE, List.of(), epoch, markerEpoch));
     return new RecoveryPlanner(
-            new ChainView(log, TOPIC, 1, 0, 0, epochAgeMs, false, 0, 0, false, replicas))
+            new ChainView(log, TOPIC, 1, 0, 0, epochAgeMs, false, 0, 0, 0, replicas))
         .planRecovery();
   }
 
@@ -307,7 +306,7 @@ class LogPlannerTest {
       editor.setLearners(List.of(createIdentity("D")));
       replicas.put("D", createReplica("D", Condition.SYNCING, Status.READY_TO_JOIN, List.of()));
     }
-    return new ChainView(editor.buildLog(), TOPIC, 1, 0, 0, 5000, false, 0, 5000, false, replicas);
+    return new ChainView(editor.buildLog(), TOPIC, 1, 0, 0, 5000, false, 0, 5000, 0, replicas);
   }
 
   private static ReplicaView createReplica(

@@ -34,7 +34,7 @@ class ReconfigurationBudgetTest {
   private long measureBackoffMs() {
     long startMs = nowMs;
     budget.recordChange(nowMs);
-    while (budget.isInBackoff(nowMs)) {
+    while (budget.getBackoffMs(nowMs) > 0) {
       nowMs++;
     }
     return nowMs - startMs;

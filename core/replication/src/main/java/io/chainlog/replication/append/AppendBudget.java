@@ -40,6 +40,10 @@ public final class AppendBudget {
       this.limit = limit;
     }
 
+    boolean isEmpty() {
+      return logBytes == 0;
+    }
+
     boolean hasCapacity() {
       return logBytes < RESERVE_THRESHOLD_BYTES
           ? limit.nodeBytes < limit.nodeLimitBytes + limit.reserveBytes

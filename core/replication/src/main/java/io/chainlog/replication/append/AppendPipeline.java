@@ -203,6 +203,11 @@ public final class AppendPipeline {
     return !waiting.isEmpty() || clientQueues.hasReadyClient();
   }
 
+  /** Unlike {@link #hasWaitingAppends}, it includes those that wait for a lookup of their ids. */
+  public boolean hasHeldAppends() {
+    return !heldAccount.isEmpty();
+  }
+
   public boolean hasOpenBatch() {
     return sequencer.hasOpenBatch();
   }

@@ -6,10 +6,10 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Suspicion;
+import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Scheduler;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's part in failure detection, and its idle mode.
@@ -23,9 +23,18 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class ChainMonitor {
-  private static final long MIN_LATE_CLIENT_MS = 50;
-  private static final long CHEAP_HANDOVER_APPENDS_PER_SECOND = 5000;
-  private static final long APPENDS_PER_SECOND_PER_MS = 30;
+  /**
+   * A replica's state at a tick.
+   *
+   * @param isChainDelayed whether a commit is overdue, which makes clients late under any head
+   * @param hasHeldAppends whether the replica is a head with appends that it has not admitted yet
+   */
+  public record Sample(
+      boolean isHead,
+      boolean isChainDelayed,
+      boolean hasHeldAppends,
+      long commitOffset,
+      long endOffset) {}
 
   private static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1900);
@@ -33,9 +42,6 @@ public final class ChainMonitor {
 
   /** A member that is removed after a stall of this length is not readmitted at once. */
   private static final long LONG_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** When appends begin, clients are still connecting and the reported rate is too low. */
-  private static final long LOAD_START_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private enum State {
     IDLE,
@@ -46,9 +52,10 @@ public final class ChainMonitor {
   private final PeerHealthMonitor peerMonitor;
   private final Scheduler scheduler;
   private final Runnable pollRequester;
+  private final CommitTrend trend = new CommitTrend();
   private final LateClients lateClients;
+  private final HeadBacklog backlog;
   private List<NodeIdentity> peers = List.of();
-  private @Nullable NodeIdentity head;
   private State state = State.WORKING;
   private HeadComplaint complaint = HeadComplaint.NONE;
   private boolean hasNewRequest;
@@ -56,18 +63,15 @@ public final class ChainMonitor {
   private long lastRequestNanos;
   private long lastWorkNanos;
   private long lastTickNanos;
-  private boolean hasNewEntries;
-  private long lastEntriesNanos;
-  private long loadStartNanos;
 
   public ChainMonitor(PeerHealthMonitor peerMonitor, Scheduler scheduler, Runnable pollRequester) {
     this.peerMonitor = peerMonitor;
     this.scheduler = scheduler;
     this.pollRequester = pollRequester;
-    this.lateClients = new LateClients(scheduler.getMonotonicNanos());
+    this.lateClients = new LateClients(trend, scheduler.getMonotonicNanos());
+    this.backlog = new HeadBacklog(peerMonitor.getClientQueues(), scheduler.getMonotonicNanos());
     this.lastTickNanos = scheduler.getMonotonicNanos();
     this.lastRequestNanos = scheduler.getMonotonicNanos() - IDLE_DELAY_NANOS;
-    this.lastEntriesNanos = lastRequestNanos;
   }
 
   /** Sets the registered processes of the other members and learners. */
@@ -76,10 +80,6 @@ public final class ChainMonitor {
     peers.forEach(peer -> peerMonitor.removeSharedLog(peer.nodeId()));
     peers = nextPeers;
     markPeersIfBusy();
-  }
-
-  public void setHead(@Nullable NodeIdentity head) {
-    this.head = head;
   }
 
   /** Records in the peers' histories why the epoch {@code previous} has ended. */
@@ -120,28 +120,25 @@ public final class ChainMonitor {
   /** A batch of entries has arrived from the head. */
   public void recordEntries() {
     recordRequest();
-    hasNewEntries = true;
     lateClients.recordAppend();
   }
 
-  /** Returns the wait from which a client counts as late: about what a handover would cost it. */
-  public static long computeLateClientMs(long appendsPerSecond) {
-    return Math.max(
-        MIN_LATE_CLIENT_MS,
-        (appendsPerSecond - CHEAP_HANDOVER_APPENDS_PER_SECOND) / APPENDS_PER_SECOND_PER_MS);
+  /** An append has arrived at the head. */
+  public void recordAppend() {
+    backlog.recordAppend();
   }
 
   /** One of {@code watcherCount} clients reports that the head does not acknowledge its append. */
-  public void recordLateClient(Object connection, int watcherCount) {
-    lateClients.setWatcherCount(watcherCount);
-    lateClients.recordLateClient(connection, scheduler.getMonotonicNanos());
-  }
-
-  /**
-   * A client that this node has authenticated reports that it cannot authenticate with the head.
-   */
-  public void recordRejectedClient() {
-    lateClients.recordRejectedClient(scheduler.getMonotonicNanos());
+  public void recordLateClient(
+      Object connection, Request.ReportLateAppend report, int watcherCount) {
+    long waitedNanos = TimeUnit.MILLISECONDS.toNanos(report.waitedMs());
+    if (waitedNanos >= LateClients.LATE_NANOS) {
+      lateClients.setWatcherCount(watcherCount);
+      lateClients.recordLateClient(connection, waitedNanos, scheduler.getMonotonicNanos());
+      if (report.isRejected()) {
+        lateClients.recordRejectedClient(waitedNanos, scheduler.getMonotonicNanos());
+      }
+    }
   }
 
   public void recordRouteQuery(Object connection) {
@@ -161,27 +158,21 @@ public final class ChainMonitor {
     return state != State.IDLE || nowNanos - lastTickNanos >= IDLE_TICK_NANOS;
   }
 
-  /**
-   * Updates the state and the complaint about the head.
-   *
-   * @param isChainDelayed whether a commit is overdue, which makes clients late under any head
-   */
-  public void handleTick(boolean isChainDelayed, long nowNanos) {
-    if (isChainDelayed) {
+  /** Updates the state and the complaint about the head. */
+  public void handleTick(Sample sample, long nowNanos) {
+    if (sample.isChainDelayed()) {
       lateClients.discountChainDelay(nowNanos - lastTickNanos);
     }
+    trend.recordCommitOffset(sample.commitOffset(), nowNanos - lastTickNanos);
     lastTickNanos = nowNanos;
     updateState(nowNanos);
     markPeersIfBusy();
-    boolean isReconnectStorm = peerMonitor.getReconnects().isStormActive();
-    lateClients.handleTick(isReconnectStorm, nowNanos);
-    HeadComplaint next = lateClients.getComplaint();
-    if (next == HeadComplaint.NONE
-        && !isReconnectStorm
-        && nowNanos - loadStartNanos >= LOAD_START_NANOS
-        && head != null
-        && isSlow(head)) {
-      next = HeadComplaint.SLOW;
+    HeadComplaint next = lateClients.updateComplaint(nowNanos);
+    boolean hasBacklog = backlog.updateBacklog(sample, nowNanos) || trend.isRising();
+    if (sample.isHead()) {
+      // It only prevents a decision, and precedes the complaints of the followers.
+      complaint = hasBacklog && isBusy() ? HeadComplaint.OVERLOADED : HeadComplaint.NONE;
+      return;
     }
     if (complaint != next) {
       complaint = next;
@@ -206,11 +197,6 @@ public final class ChainMonitor {
   private void updateState(long nowNanos) {
     lastRequestNanos = hasNewRequest ? nowNanos : lastRequestNanos;
     lastWorkNanos = hasNewWork ? nowNanos : lastWorkNanos;
-    if (nowNanos - lastEntriesNanos >= IDLE_DELAY_NANOS) {
-      loadStartNanos = nowNanos;
-    }
-    lastEntriesNanos = hasNewEntries ? nowNanos : lastEntriesNanos;
-    hasNewEntries = false;
     hasNewRequest = false;
     hasNewWork = false;
     if (nowNanos - lastRequestNanos < IDLE_DELAY_NANOS) {

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Measures the {@link NodeDelay} by which the controller compares the members of a chain. */
-public final class DelayMeter {
+final class DelayMeter {
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Map<String, LongSummaryStatistics> roundTripsByPeer = new HashMap<>();
@@ -20,11 +20,11 @@ public final class DelayMeter {
     windowStartNanos = nowNanos;
   }
 
-  public NodeDelay getDelay() {
+  NodeDelay getDelay() {
     return delay;
   }
 
-  public void recordClientDelay(long delayNanos) {
+  void recordClientDelay(long delayNanos) {
     clientDelays.accept(delayNanos);
   }
 

@@ -29,10 +29,15 @@ final class DelayStatistics {
     if (meanSampleCount == 0) {
       intervalStartNanos = nowNanos;
     } else if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
-      completeInterval();
+      startInterval();
       intervalStartNanos = nowNanos;
     }
-    intervalMaximumNanos = Math.max(intervalMaximumNanos, delayNanos);
+    if (delayNanos > intervalMaximumNanos) {
+      intervalMaximumNanos = delayNanos;
+      if (delayNanos > tailNanos) {
+        updateTail();
+      }
+    }
     meanSampleCount = Math.min(meanSampleCount + 1, MEAN_SAMPLE_COUNT);
     meanNanos += (delayNanos - meanNanos) / meanSampleCount;
   }
@@ -45,14 +50,23 @@ final class DelayStatistics {
     return meanNanos;
   }
 
-  private void completeInterval() {
-    int secondIndex = (int) (completedIntervalCount / INTERVALS_PER_SECOND % SECOND_COUNT);
-    boolean startsSecond = completedIntervalCount % INTERVALS_PER_SECOND == 0;
-    secondMaxima[secondIndex] =
-        Math.max(startsSecond ? 0 : secondMaxima[secondIndex], intervalMaximumNanos);
-    recentMaxima[(int) (completedIntervalCount++ % recentMaxima.length)] = intervalMaximumNanos;
+  private void startInterval() {
+    updateTail();
     intervalMaximumNanos = 0;
+    if (++completedIntervalCount % INTERVALS_PER_SECOND == 0) {
+      secondMaxima[getSecondIndex()] = 0;
+    }
+  }
+
+  /** The present interval counts early if it can raise the tail. */
+  private void updateTail() {
+    secondMaxima[getSecondIndex()] = Math.max(secondMaxima[getSecondIndex()], intervalMaximumNanos);
+    recentMaxima[(int) (completedIntervalCount % recentMaxima.length)] = intervalMaximumNanos;
     tailNanos = Math.max(findHighestInlier(secondMaxima), findHighestInlier(recentMaxima));
+  }
+
+  private int getSecondIndex() {
+    return (int) (completedIntervalCount / INTERVALS_PER_SECOND % SECOND_COUNT);
   }
 
   private static long findHighestInlier(long[] maxima) {

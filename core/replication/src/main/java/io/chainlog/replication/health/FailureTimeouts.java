@@ -27,21 +27,26 @@ public final class FailureTimeouts {
   private static final long STARTUP_TAIL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final long minimumNanos;
-  private final long startNanos;
-  private long timeoutNanos;
+  private final long timeoutNanos;
+  private final long typicalNanos;
 
-  FailureTimeouts(long minimumNanos, long nowNanos) {
+  private FailureTimeouts(long minimumNanos, long timeoutNanos, long typicalNanos) {
     this.minimumNanos = minimumNanos;
-    this.startNanos = nowNanos;
-    updateTimeout(0, nowNanos);
+    this.timeoutNanos = timeoutNanos;
+    this.typicalNanos = typicalNanos;
   }
 
-  /** {@code tailNanos} is the delay that a healthy node reaches every few seconds. */
-  void updateTimeout(long tailNanos, long nowNanos) {
-    long startupTailNanos = nowNanos - startNanos < STARTUP_NANOS ? STARTUP_TAIL_NANOS : 0;
-    timeoutNanos =
-        Math.clamp(
-            TAIL_FACTOR * Math.max(tailNanos, startupTailNanos), minimumNanos, MAXIMUM_NANOS);
+  static FailureTimeouts createMinimum(long minimumNanos, long uptimeNanos) {
+    return new FailureTimeouts(minimumNanos, minimumNanos, 0)
+        .raiseTo(uptimeNanos < STARTUP_NANOS ? STARTUP_TAIL_NANOS : 0, 0);
+  }
+
+  /** Allows for healthy nodes that reach {@code tailNanos} every few seconds. */
+  FailureTimeouts raiseTo(long tailNanos, long meanNanos) {
+    return new FailureTimeouts(
+        minimumNanos,
+        Math.clamp(TAIL_FACTOR * tailNanos, timeoutNanos, MAXIMUM_NANOS),
+        Math.max(typicalNanos, meanNanos));
   }
 
   public long getTimeoutNanos() {
@@ -57,9 +62,9 @@ public final class FailureTimeouts {
     return timeoutNanos / 2;
   }
 
-  /** Returns the delay above which a peer counts as slow, if others add {@code typicalNanos}. */
-  long computeSlowThresholdNanos(long typicalNanos) {
-    return SLOW_FACTOR * typicalNanos + minimumNanos / 2;
+  /** Returns the delay above which a peer with the round trip {@code baselineNanos} is slow. */
+  long computeSlowThresholdNanos(long baselineNanos) {
+    return SLOW_FACTOR * typicalNanos + Math.max(minimumNanos, baselineNanos) / 2;
   }
 
   Severity classifyDelay(long delayNanos) {

@@ -2,9 +2,7 @@ package io.chainlog.replication.health;
 
 import io.chainlog.cluster.ChainActivity.HeadComplaint;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,78 +11,104 @@ import java.util.concurrent.TimeUnit;
  * head that rejects a credential which this member accepts.
  */
 final class LateClients {
-  /** {@code OVERLOADED} needs this many distinct clients in each of several successive windows. */
+  /** The wait from which a client is late. */
+  static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** {@code OVERLOADED} needs this many late clients, or a majority of the watchers. */
   private static final int MIN_CLIENT_COUNT = 8;
 
   /** It also needs one in this many of the clients that watch the route here. */
   private static final int WATCHERS_PER_LATE_CLIENT = 50;
 
-  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final int OVERLOADED_WINDOW_COUNT = 4;
-
-  /** {@code UNREACHABLE} needs reports that are this far apart, with no append in between. */
-  private static final long UNREACHABLE_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+  /**
+   * How long the evidence must last. It is also the least wait that counts toward {@code
+   * OVERLOADED} while the log commits as much as usual.
+   */
+  private static final long CONFIRMATION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** Longer than a revocation or a change of keys takes to reach the members that have its file. */
   private static final long REJECTION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MAX_REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   /** A client of protocol 2 reports nothing, but repeats its route query while it is late. */
   private static final int LATE_ROUTE_QUERY_COUNT = 3;
 
-  private final Set<Object> windowClients = new HashSet<>();
-  private final Map<Object, Integer> routeQueryCounts = new HashMap<>();
-  private long windowStartNanos;
-  private long routeQueryStartNanos;
-  private int crowdedWindowCount;
-  private int watcherCount;
-  private boolean hasUnservedReport;
-  private long firstUnservedNanos;
-  private long lastReportNanos;
-  private boolean hasRejection;
-  private long firstRejectionNanos;
-  private long lastRejectionNanos;
+  /** Reports of one kind without a gap. A client repeats its report when its wait has doubled. */
+  private static final class ReportSeries {
+    boolean isActive;
+    long firstNanos;
+    long lastNanos;
+    long expiryNanos;
 
-  LateClients(long nowNanos) {
-    windowStartNanos = nowNanos;
+    void recordReport(long waitedNanos, long nowNanos) {
+      if (!isCurrent(nowNanos)) {
+        isActive = true;
+        firstNanos = nowNanos;
+        expiryNanos = nowNanos;
+      }
+      lastNanos = nowNanos;
+      long lifetimeNanos = REPORT_LIFETIME_NANOS + Math.min(waitedNanos, MAX_REPORT_INTERVAL_NANOS);
+      expiryNanos = Math.max(expiryNanos, nowNanos + lifetimeNanos);
+    }
+
+    boolean hasLasted(long durationNanos, long nowNanos) {
+      return isCurrent(nowNanos) && lastNanos - firstNanos >= durationNanos;
+    }
+
+    private boolean isCurrent(long nowNanos) {
+      return isActive && nowNanos - expiryNanos < 0;
+    }
+  }
+
+  private final CommitTrend trend;
+
+  /** Until when each connection counts as late. */
+  private final Map<Object, Long> lateEndTimes = new HashMap<>();
+
+  private final Map<Object, Integer> routeQueryCounts = new HashMap<>();
+  private final ReportSeries unservedReports = new ReportSeries();
+  private final ReportSeries rejections = new ReportSeries();
+  private long routeQueryStartNanos;
+  private boolean hasManyLateClients;
+  private long manyLateSinceNanos;
+  private int watcherCount;
+
+  LateClients(CommitTrend trend, long nowNanos) {
+    this.trend = trend;
     routeQueryStartNanos = nowNanos;
   }
 
   /** {@code client} identifies a connection. */
-  void recordLateClient(Object client, long nowNanos) {
-    windowClients.add(client);
-    if (!hasUnservedReport) {
-      hasUnservedReport = true;
-      firstUnservedNanos = nowNanos;
+  void recordLateClient(Object client, long waitedNanos, long nowNanos) {
+    unservedReports.recordReport(waitedNanos, nowNanos);
+    if (trend.isFalling() || waitedNanos >= CONFIRMATION_NANOS) {
+      // One round of reports must expire before it is confirmed.
+      lateEndTimes.put(client, nowNanos + Math.min(2 * waitedNanos, CONFIRMATION_NANOS / 2));
     }
-    lastReportNanos = nowNanos;
   }
 
-  void recordRejectedClient(long nowNanos) {
-    if (!hasRejection) {
-      hasRejection = true;
-      firstRejectionNanos = nowNanos;
-    }
-    lastRejectionNanos = nowNanos;
+  void recordRejectedClient(long waitedNanos, long nowNanos) {
+    rejections.recordReport(waitedNanos, nowNanos);
   }
 
   void recordRouteQuery(Object client, long nowNanos) {
     if (routeQueryCounts.merge(client, 1, Integer::sum) >= LATE_ROUTE_QUERY_COUNT) {
-      recordLateClient(client, nowNanos);
+      recordLateClient(client, CONFIRMATION_NANOS, nowNanos);
     }
   }
 
   /** The head has admitted an append, so some client reaches it. */
   void recordAppend() {
-    hasUnservedReport = false;
+    unservedReports.isActive = false;
   }
 
   void clearEvidence() {
-    discountChainDelay(0);
+    lateEndTimes.clear();
     routeQueryCounts.clear();
-    hasUnservedReport = false;
-    hasRejection = false;
+    unservedReports.isActive = false;
+    rejections.isActive = false;
   }
 
   /**
@@ -92,38 +116,34 @@ final class LateClients {
    * evidence, an intermittent fault of another member would protect an unreachable head.
    */
   void discountChainDelay(long delayNanos) {
-    windowClients.clear();
-    crowdedWindowCount = 0;
-    firstUnservedNanos += delayNanos;
+    lateEndTimes.clear();
+    unservedReports.firstNanos += delayNanos;
   }
 
   void setWatcherCount(int count) {
     watcherCount = count;
   }
 
-  void handleTick(boolean isReconnectStorm, long nowNanos) {
-    if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-      int requiredCount = Math.max(MIN_CLIENT_COUNT, watcherCount / WATCHERS_PER_LATE_CLIENT);
-      crowdedWindowCount =
-          !isReconnectStorm && windowClients.size() >= requiredCount ? crowdedWindowCount + 1 : 0;
-      windowClients.clear();
-      windowStartNanos = nowNanos;
-    }
+  HeadComplaint updateComplaint(long nowNanos) {
+    lateEndTimes.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
+    manyLateSinceNanos = hasManyLateClients ? manyLateSinceNanos : nowNanos;
+    hasManyLateClients = !trend.isRising() && isManyClients(lateEndTimes.size());
     if (nowNanos - routeQueryStartNanos >= REPORT_LIFETIME_NANOS) {
       routeQueryCounts.clear();
       routeQueryStartNanos = nowNanos;
     }
-    hasUnservedReport &= nowNanos - lastReportNanos < REPORT_LIFETIME_NANOS;
-    hasRejection &= nowNanos - lastRejectionNanos < REPORT_LIFETIME_NANOS;
-  }
-
-  HeadComplaint getComplaint() {
-    if ((hasUnservedReport && lastReportNanos - firstUnservedNanos >= UNREACHABLE_NANOS)
-        || (hasRejection && lastRejectionNanos - firstRejectionNanos >= REJECTION_NANOS)) {
+    if (unservedReports.hasLasted(CONFIRMATION_NANOS, nowNanos)
+        || rejections.hasLasted(REJECTION_NANOS, nowNanos)) {
       return HeadComplaint.UNREACHABLE;
     }
-    return crowdedWindowCount >= OVERLOADED_WINDOW_COUNT
+    return hasManyLateClients && nowNanos - manyLateSinceNanos >= CONFIRMATION_NANOS
         ? HeadComplaint.OVERLOADED
         : HeadComplaint.NONE;
+  }
+
+  /** A few gateways may be all of a log's clients. */
+  private boolean isManyClients(int lateCount) {
+    return lateCount >= Math.max(MIN_CLIENT_COUNT, watcherCount / WATCHERS_PER_LATE_CLIENT)
+        || (watcherCount > 1 && 2 * lateCount > watcherCount);
   }
 }

@@ -1,5 +1,6 @@
 package io.chainlog.replication.health;
 
+import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.Scheduler;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -71,17 +72,22 @@ final class LocalDelays {
   }
 
   /** Returns the age of the oldest unsynced write on the running clock. */
-  long getPendingSyncNanos() {
+  private long getPendingSyncNanos() {
     return Math.min(
         syncDelayNanos.getAsLong(),
         pendingSyncNanosAtTick + getRunningNanos() - runningNanosAtTick);
   }
 
-  /** Returns the duration of the last sync, or 0 if the disk has been idle since. */
-  long getRecentSyncNanos() {
-    return scheduler.getMonotonicNanos() - syncEndNanos < SYNC_SAMPLE_LIFETIME_NANOS
-        ? syncDurationNanos
-        : 0;
+  /** A sync starts and ends on the core thread, whose delay is not the disk's. */
+  PeerMessage.ProbeReply createReply(PeerMessage.Probe probe) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    long recentSyncNanos =
+        nowNanos - syncEndNanos < SYNC_SAMPLE_LIFETIME_NANOS ? syncDurationNanos : 0;
+    long pauseNanos = Math.max(pausePeakNanos, nowNanos - tickNanos - tickDelayNanos);
+    return new PeerMessage.ProbeReply(
+        probe.sequence(),
+        Math.max(0, getPendingSyncNanos() - DISCOUNT_FACTOR * pauseNanos),
+        Math.max(0, recentSyncNanos - DISCOUNT_FACTOR * pauseNanos));
   }
 
   long getNetworkDiscountNanos() {

@@ -5,6 +5,7 @@ import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.Suspicion.Reason;
 import io.chainlog.cluster.Suspicion.Severity;
 import io.chainlog.cluster.Suspicion.Slowness;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +24,15 @@ final class MonitoredPeer {
   private @Nullable Suspicion suspicion;
   private int sharedLogCount;
   private long releaseNanos;
-  private long timeUntilLateNanos;
+  private FailureTimeouts timeouts;
+  private long timeUntilCheckNanos;
+  private OptionalLong slowFrameNanos = OptionalLong.empty();
 
   /** On the running clock, so that a local pause does not end it. */
   private long busyEndNanos;
 
-  MonitoredPeer(NodeIdentity identity, long nowNanos, long runningNanos) {
+  MonitoredPeer(NodeIdentity identity, FailureTimeouts timeouts, long nowNanos, long runningNanos) {
+    this.timeouts = timeouts;
     history = new PeerHistory(nowNanos);
     session = new PeerSession(identity, runningNanos);
     releaseNanos = nowNanos;
@@ -50,12 +54,30 @@ final class MonitoredPeer {
     return suspicion == null ? Severity.NONE : suspicion.severity();
   }
 
-  /**
-   * Returns when the last update must be repeated, so that a timeout does not wait for the next
-   * probe.
-   */
-  long getTimeUntilLateNanos() {
-    return timeUntilLateNanos;
+  /** Returns when an echo or the timeout is due, so that neither waits for the next probe. */
+  long getTimeUntilCheckNanos() {
+    return timeUntilCheckNanos;
+  }
+
+  void setTimeouts(FailureTimeouts timeouts) {
+    this.timeouts = timeouts;
+  }
+
+  /** Returns whether a probe is late enough to make the peer slow, or soon {@code LATE}. */
+  boolean needsEcho(long runningNanos) {
+    return session.measureProbeDelayNanos(runningNanos)
+        >= Math.min(
+            timeouts.getTimeoutNanos() / 4,
+            timeouts.computeSlowThresholdNanos(session.getBaselineNanos()));
+  }
+
+  /** A slow transfer to or from the peer has progressed. */
+  void recordSlowFrame(long runningNanos) {
+    slowFrameNanos = OptionalLong.of(runningNanos);
+  }
+
+  long measureTimeSinceSlowFrameNanos(long runningNanos) {
+    return slowFrameNanos.isPresent() ? runningNanos - slowFrameNanos.getAsLong() : Long.MAX_VALUE;
   }
 
   /** Starts a new session if the node has restarted as {@code identity}. */
@@ -85,16 +107,14 @@ final class MonitoredPeer {
   /** Returns whether the suspicion is about to change, even if no shared log is busy. */
   boolean isInTransition() {
     return getSeverity() != Severity.FAILED
-        && (session.hasUnansweredProbe()
+        && (session.getProbes().hasUnansweredProbe()
             || (suspicion != null && suspicion.recentSeverity() != Severity.NONE));
   }
 
   /** Returns whether the suspicion has changed in a way that the controller acts on. */
-  boolean updateSuspicion(
-      FailureTimeouts timeouts, LocalDelays local, long slowThresholdNanos, long nowNanos) {
+  boolean updateSuspicion(LocalDelays local, boolean hasEchoes, long nowNanos) {
     long runningNanos = local.getRunningNanos();
-    long networkNanos =
-        session.computeNetworkDelayNanos(runningNanos) - local.getNetworkDiscountNanos();
+    long networkNanos = session.measureSilenceNanos(runningNanos) - local.getNetworkDiscountNanos();
     long diskNanos = session.getPendingSyncNanos() - local.getDiskDiscountNanos();
     long delayNanos = Math.max(0, Math.max(networkNanos, diskNanos));
     Severity severity = timeouts.classifyDelay(delayNanos);
@@ -108,14 +128,25 @@ final class MonitoredPeer {
     } else if (!busy && severity != Severity.FAILED) {
       severity = Severity.NONE;
     }
-    timeUntilLateNanos =
+    long timeoutNanos = timeouts.getTimeoutNanos();
+    long checkNanos = delayNanos < timeoutNanos / 4 ? timeoutNanos / 2 : timeoutNanos;
+    timeUntilCheckNanos =
         busy && severity == Severity.NONE
-            ? timeouts.getTimeoutNanos() - delayNanos + TIMER_SLACK_NANOS
+            ? checkNanos - delayNanos + TIMER_SLACK_NANOS
             : Long.MAX_VALUE;
     history.recordState(
-        severity, busy ? session.getLastDelayNanos() : 0, slowThresholdNanos, nowNanos);
-
+        severity,
+        busy ? session.getLastDelayNanos() : 0,
+        timeouts.computeSlowThresholdNanos(session.getBaselineNanos()),
+        nowNanos);
     history.reviewStall(session.isDisconnected() ? Long.MAX_VALUE : delayNanos, timeouts, nowNanos);
+    if (!severity.isAtLeast(Severity.STALLED)
+        && session.getIncomingTransfer().isSaturated(runningNanos)) {
+      // Below cluster version 4, only a failed link makes the controller act on one report.
+      severity = hasEchoes ? Severity.STALLED : Severity.FAILED;
+      reason = hasEchoes ? Reason.SATURATED : Reason.SILENT;
+      delayNanos = IncomingTransfer.SATURATED_NANOS;
+    }
     return replaceSuspicion(
         new Suspicion(
             session.getPeer(),
@@ -132,7 +163,8 @@ final class MonitoredPeer {
   private boolean replaceSuspicion(Suspicion next) {
     Suspicion previous = suspicion;
     boolean isEmpty =
-        next.recentSeverity() == Severity.NONE
+        !next.isCurrent()
+            && next.recentSeverity() == Severity.NONE
             && next.slowness() == Slowness.NONE
             && !next.unfitAsHead()
             && next.transferBytesPerSecond() == 0;

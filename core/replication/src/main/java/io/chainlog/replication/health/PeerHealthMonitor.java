@@ -1,12 +1,15 @@
 package io.chainlog.replication.health;
 
+import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.Suspicion.Severity;
 import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.Scheduler;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,14 +22,23 @@ import org.jspecify.annotations.Nullable;
  * A node's failure detector. It probes each node with which it shares a log, so its cost grows with
  * the peers and not with the logs.
  *
- * <p>A peer's <em>delay</em> is the excess of a probe's round trip over the link's baseline, or the
- * age of the peer's oldest unsynced write. The timeout follows the delays of this node and of its
- * median peer, so one slow peer cannot raise its own timeout, and equally slow nodes all do.
+ * <p>A peer's <em>delay</em> is the time for which it has been silent (see {@link PeerSession}), or
+ * the age of its oldest unsynced write. Its timeout follows the delays of this node and of the
+ * median peer, so one slow peer cannot raise its own timeout, and equally slow nodes all do. Links
+ * to another site may share a delay, so the median of that site counts too.
  */
 public final class PeerHealthMonitor {
   /** The inputs and outputs of the monitor. */
   public interface Environment {
     void sendMessage(NodeIdentity target, PeerMessage message);
+
+    /** Returns whether all nodes answer a {@link PeerMessage.Echo}. */
+    boolean hasEchoes();
+
+    String getSite(String nodeId);
+
+    /** Runs {@code task} on the core thread after it has passed the queues of client requests. */
+    void submitThroughClientThreads(Runnable task);
 
     /** The result of {@link #listSuspicions} has changed. */
     void reportSuspicions();
@@ -43,30 +55,34 @@ public final class PeerHealthMonitor {
   /** Limits a node with many busy peers to 2,000 probes a second. */
   private static final long MIN_INTERVAL_PER_PEER_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
+  private final String nodeId;
   private final Scheduler scheduler;
   private final Environment environment;
-  private final FailureTimeouts timeouts;
+  private final long minimumTimeoutNanos;
+  private final long startNanos;
   private final LocalDelays local;
   private final DelayMeter delays;
-  private final ReconnectDetector reconnects;
-  private final TransferMonitor transfers;
+  private final ClientQueueMonitor clientQueues;
   private final ReplaceableTimer timer;
 
   /** By node id. */
   private final Map<String, MonitoredPeer> peers = new LinkedHashMap<>();
 
+  private FailureTimeouts timeouts;
   private int busyPeerCount;
-  private long slowThresholdNanos;
 
   public PeerHealthMonitor(
       String nodeId, Scheduler scheduler, Environment environment, long minimumTimeoutNanos) {
+    this.nodeId = nodeId;
     this.scheduler = scheduler;
     this.environment = environment;
-    this.timeouts = new FailureTimeouts(minimumTimeoutNanos, scheduler.getMonotonicNanos());
+    this.minimumTimeoutNanos = minimumTimeoutNanos;
+    this.startNanos = scheduler.getMonotonicNanos();
+    this.timeouts = FailureTimeouts.createMinimum(minimumTimeoutNanos, 0);
     this.local = new LocalDelays(scheduler, environment::getSyncDelayNanos);
     this.delays = new DelayMeter(scheduler.getMonotonicNanos());
-    this.reconnects = new ReconnectDetector(scheduler);
-    this.transfers = new TransferMonitor(nodeId, environment, peers);
+    this.clientQueues =
+        new ClientQueueMonitor(scheduler, environment::submitThroughClientThreads, delays);
     this.timer = new ReplaceableTimer(scheduler, this::handleTick);
   }
 
@@ -78,12 +94,12 @@ public final class PeerHealthMonitor {
     return timeouts;
   }
 
-  public ReconnectDetector getReconnects() {
-    return reconnects;
+  public ClientQueueMonitor getClientQueues() {
+    return clientQueues;
   }
 
-  public DelayMeter getDelays() {
-    return delays;
+  public NodeDelay getDelay() {
+    return delays.getDelay();
   }
 
   /** One more log is shared with the node whose registered process is {@code identity}. */
@@ -91,7 +107,7 @@ public final class PeerHealthMonitor {
     long nowNanos = scheduler.getMonotonicNanos();
     MonitoredPeer peer = peers.get(identity.nodeId());
     if (peer == null) {
-      peer = new MonitoredPeer(identity, nowNanos, local.getRunningNanos());
+      peer = new MonitoredPeer(identity, timeouts, nowNanos, local.getRunningNanos());
       peers.put(identity.nodeId(), peer);
       timer.setDelay(0);
     }
@@ -123,43 +139,49 @@ public final class PeerHealthMonitor {
     }
   }
 
-  public void handleProbe(NodeIdentity sender, PeerMessage.Probe probe) {
-    environment.sendMessage(
-        sender,
-        new PeerMessage.ProbeReply(
-            probe.sequence(), local.getPendingSyncNanos(), local.getRecentSyncNanos()));
-  }
-
-  public void handleProbeReply(NodeIdentity sender, PeerMessage.ProbeReply reply) {
+  /** Takes every message from a peer, because each shows that it runs. */
+  public void handleMessage(NodeIdentity sender, PeerMessage message) {
+    if (message instanceof PeerMessage.Probe probe) {
+      environment.sendMessage(sender, local.createReply(probe));
+    }
     MonitoredPeer peer = findPeer(sender);
-    long runningNanos = local.getRunningNanos();
-    if (peer == null || !peer.getSession().recordReply(reply, runningNanos)) {
+    if (peer == null) {
       return;
     }
-    PeerSession session = peer.getSession();
-    delays.recordRoundTrip(sender.nodeId(), session.getRoundTripNanos());
-    environment.recordRoundTrip(session.getRoundTripNanos());
-    if (peer.isBusy(runningNanos)) {
-      session.getStatistics().recordDelay(session.getLastDelayNanos(), runningNanos);
+    long runningNanos = local.getRunningNanos();
+    if (message instanceof PeerMessage.Echo echo) {
+      peer.getSession().recordEcho(echo, runningNanos);
+      updateSuspicion(peer);
+      return;
     }
-    updateSuspicion(peer);
+    peer.getSession().recordMessage(environment.hasEchoes(), runningNanos);
+    setDisconnected(peer, false);
+    if (message instanceof PeerMessage.ProbeReply reply) {
+      handleProbeReply(peer, reply, runningNanos);
+    } else if (message instanceof PeerMessage.TransferNotice notice) {
+      applyNotice(sender.nodeId(), notice, runningNanos);
+    }
   }
 
   /**
    * A read of {@code byteCount} bytes has continued a frame, or has left one incomplete. {@code
-   * pendingFrameBytes} is the size of the frame that is now incomplete, or 0.
+   * pendingFrameBytes} is the size of the frame that is now incomplete, or 0. On a slow link, all
+   * peers are told that the transfer progresses, because a new epoch would only start it again.
    */
   public void recordPartialFrame(NodeIdentity sender, int byteCount, int pendingFrameBytes) {
     MonitoredPeer source = findPeer(sender);
-    if (source != null) {
-      transfers.recordRead(
-          source.getSession(), byteCount, pendingFrameBytes, local.getRunningNanos());
+    if (source == null) {
+      return;
     }
-  }
-
-  public void handleTransferNotice(NodeIdentity sender, PeerMessage.TransferNotice notice) {
-    if (findPeer(sender) != null) {
-      transfers.applyNotice(sender.nodeId(), notice, local.getRunningNanos());
+    long runningNanos = local.getRunningNanos();
+    source.getSession().recordMessage(environment.hasEchoes(), runningNanos);
+    IncomingTransfer transfer = source.getSession().getIncomingTransfer();
+    transfer.recordRead(byteCount, pendingFrameBytes, runningNanos);
+    long graceNanos = transfer.claimNotice(runningNanos);
+    if (graceNanos > 0) {
+      var notice = new PeerMessage.TransferNotice(sender.nodeId(), graceNanos);
+      applyNotice(nodeId, notice, runningNanos);
+      peers.values().forEach(peer -> environment.sendMessage(peer.getSession().getPeer(), notice));
     }
   }
 
@@ -168,18 +190,14 @@ public final class PeerHealthMonitor {
     MonitoredPeer peer = findPeer(identity);
     return peer == null
         ? Long.MAX_VALUE
-        : peer.getSession()
-            .getTransferGrace()
-            .measureTimeSinceProgressNanos(local.getRunningNanos());
-  }
-
-  /** Any message withdraws the report of a disconnect. */
-  public void recordMessage(NodeIdentity sender) {
-    setDisconnected(sender, false);
+        : peer.measureTimeSinceSlowFrameNanos(local.getRunningNanos());
   }
 
   public void recordDisconnect(NodeIdentity identity) {
-    setDisconnected(identity, true);
+    MonitoredPeer peer = findPeer(identity);
+    if (peer != null) {
+      setDisconnected(peer, true);
+    }
   }
 
   public void recordSync(long durationNanos) {
@@ -232,12 +250,45 @@ public final class PeerHealthMonitor {
     return peer == null ? 0 : peer.getSession().getBaselineNanos();
   }
 
+  private void handleProbeReply(
+      MonitoredPeer peer, PeerMessage.ProbeReply reply, long runningNanos) {
+    PeerSession session = peer.getSession();
+    if (!session.recordReply(reply, runningNanos)) {
+      return;
+    }
+    long roundTripNanos = session.getProbes().getRoundTripNanos();
+    delays.recordRoundTrip(session.getPeer().nodeId(), roundTripNanos);
+    environment.recordRoundTrip(roundTripNanos);
+    if (peer.isBusy(runningNanos)) {
+      session.getStatistics().recordDelay(session.getLastDelayNanos(), runningNanos);
+    }
+    updateSuspicion(peer);
+  }
+
+  private void applyNotice(
+      String receiverId, PeerMessage.TransferNotice notice, long runningNanos) {
+    boolean isOwnLink = nodeId.equals(notice.sourceId()) || nodeId.equals(receiverId);
+    peers.forEach(
+        (peerId, peer) -> {
+          boolean isLinkOfPeer = peerId.equals(notice.sourceId()) || peerId.equals(receiverId);
+          if (isLinkOfPeer) {
+            peer.recordSlowFrame(runningNanos);
+          }
+          if (isLinkOfPeer || isOwnLink) {
+            peer.getSession().recordSlowTransfer(notice.graceNanos(), runningNanos);
+          }
+        });
+  }
+
   private void handleTick() {
     local.handleTick(busyPeerCount > 0);
     long nowNanos = scheduler.getMonotonicNanos();
     long runningNanos = local.getRunningNanos();
     delays.handleTick(nowNanos);
     updateThresholds(nowNanos, runningNanos);
+    if (busyPeerCount > 0) {
+      clientQueues.probeIfDue(nowNanos);
+    }
     long busyIntervalNanos =
         Math.min(
             Math.max(timeouts.getProbeIntervalNanos(), busyPeerCount * MIN_INTERVAL_PER_PEER_NANOS),
@@ -251,9 +302,9 @@ public final class PeerHealthMonitor {
             peer.getSeverity() == Severity.FAILED ? MAX_BUSY_INTERVAL_NANOS : busyIntervalNanos;
       }
       if (peer.isProbed(nowNanos)) {
-        sendProbeIfDue(peer.getSession(), intervalNanos, runningNanos);
+        sendProbesIfDue(peer, intervalNanos, runningNanos);
         tickDelayNanos =
-            Math.min(tickDelayNanos, Math.min(intervalNanos, peer.getTimeUntilLateNanos()));
+            Math.min(tickDelayNanos, Math.min(intervalNanos, peer.getTimeUntilCheckNanos()));
       }
     }
     peers.values().removeIf(peer -> !peer.isProbed(nowNanos) && peer.findSuspicion() == null);
@@ -262,25 +313,67 @@ public final class PeerHealthMonitor {
     timer.setDelay(tickDelayNanos);
   }
 
-  /** Half the interval suffices, so that the jitter of a tick never postpones a probe. */
-  private void sendProbeIfDue(PeerSession session, long intervalNanos, long runningNanos) {
-    if (session.isProbeDue(intervalNanos / 2 - MIN_INTERVAL_PER_PEER_NANOS, runningNanos)) {
-      environment.sendMessage(session.getPeer(), session.createProbe(runningNanos));
+  /**
+   * Half the interval suffices, so that the jitter of a tick never postpones a probe. A slow link
+   * gets fewer probes, because they take its bandwidth.
+   */
+  private void sendProbesIfDue(MonitoredPeer peer, long intervalNanos, long runningNanos) {
+    PeerSession session = peer.getSession();
+    long dueNanos =
+        Math.max(
+            intervalNanos / 2 - MIN_INTERVAL_PER_PEER_NANOS,
+            session.getGraceNanos(runningNanos) / 3);
+    // The first echo opens its connection, so that a later one waits for no handshake.
+    ProbeSeries echoes = session.getEchoes();
+    if (environment.hasEchoes()
+        && !session.isDisconnected()
+        && echoes.measureIdleNanos(runningNanos) >= dueNanos
+        && (echoes.getAnsweredSequence() == 0 || peer.needsEcho(runningNanos))) {
+      environment.sendMessage(
+          session.getPeer(), new PeerMessage.Echo(echoes.recordProbe(runningNanos)));
+    }
+    ProbeSeries probes = session.getProbes();
+    if (probes.measureIdleNanos(runningNanos) >= dueNanos) {
+      environment.sendMessage(
+          session.getPeer(), new PeerMessage.Probe(probes.recordProbe(runningNanos)));
     }
   }
 
   private void updateThresholds(long nowNanos, long runningNanos) {
-    List<DelayStatistics> statistics =
-        peers.values().stream()
-            .filter(peer -> peer.isBusy(runningNanos))
-            .map(peer -> peer.getSession().getStatistics())
-            .toList();
+    var statistics = new ArrayList<DelayStatistics>();
+    var statisticsBySite = new HashMap<String, List<DelayStatistics>>();
+    peers.forEach(
+        (peerId, peer) -> {
+          if (peer.isBusy(runningNanos)) {
+            statistics.add(peer.getSession().getStatistics());
+            statisticsBySite
+                .computeIfAbsent(environment.getSite(peerId), _ -> new ArrayList<>())
+                .add(peer.getSession().getStatistics());
+          }
+        });
     busyPeerCount = statistics.size();
-    long peerTailNanos = computeLowerMedian(statistics, DelayStatistics::getTailNanos);
-    timeouts.updateTimeout(Math.max(local.getTailNanos(), peerTailNanos), nowNanos);
-    long peerMeanNanos = computeLowerMedian(statistics, DelayStatistics::getMeanNanos);
-    slowThresholdNanos =
-        timeouts.computeSlowThresholdNanos(Math.max(local.getMeanNanos(), peerMeanNanos));
+    timeouts =
+        FailureTimeouts.createMinimum(minimumTimeoutNanos, nowNanos - startNanos)
+            .raiseTo(local.getTailNanos(), local.getMeanNanos());
+    timeouts = raiseToMedian(timeouts, statistics);
+    var timeoutsBySite = new HashMap<String, FailureTimeouts>();
+    statisticsBySite.forEach(
+        (site, ofSite) -> {
+          // The only peer in a site would set its own timeout.
+          if (ofSite.size() > 1 && ofSite.size() < statistics.size()) {
+            timeoutsBySite.put(site, raiseToMedian(timeouts, ofSite));
+          }
+        });
+    peers.forEach(
+        (peerId, peer) ->
+            peer.setTimeouts(timeoutsBySite.getOrDefault(environment.getSite(peerId), timeouts)));
+  }
+
+  private static FailureTimeouts raiseToMedian(
+      FailureTimeouts base, List<DelayStatistics> statistics) {
+    return base.raiseTo(
+        computeLowerMedian(statistics, DelayStatistics::getTailNanos),
+        computeLowerMedian(statistics, DelayStatistics::getMeanNanos));
   }
 
   private static long computeLowerMedian(
@@ -291,9 +384,8 @@ public final class PeerHealthMonitor {
     return values.length == 0 ? 0 : values[(values.length - 1) / 2];
   }
 
-  private void setDisconnected(NodeIdentity identity, boolean disconnected) {
-    MonitoredPeer peer = findPeer(identity);
-    if (peer != null && peer.getSession().isDisconnected() != disconnected) {
+  private void setDisconnected(MonitoredPeer peer, boolean disconnected) {
+    if (peer.getSession().isDisconnected() != disconnected) {
       peer.getSession().setDisconnected(disconnected);
       updateSuspicion(peer);
       timer.setDelay(0);
@@ -301,7 +393,7 @@ public final class PeerHealthMonitor {
   }
 
   private void updateSuspicion(MonitoredPeer peer) {
-    if (peer.updateSuspicion(timeouts, local, slowThresholdNanos, scheduler.getMonotonicNanos())) {
+    if (peer.updateSuspicion(local, environment.hasEchoes(), scheduler.getMonotonicNanos())) {
       environment.reportSuspicions();
     }
   }

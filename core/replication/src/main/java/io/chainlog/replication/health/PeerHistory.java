@@ -13,7 +13,7 @@ final class PeerHistory {
   /**
    * A node without load cannot show that it has recovered, so it is retried with a long backoff.
    */
-  static final Probation.Policy LOAD_POLICY =
+  private static final Probation.Policy LOAD_POLICY =
       new Probation.Policy(Duration.ofSeconds(20), Duration.ofHours(1), Duration.ofHours(1));
 
   private static final long SCORE_TIME_CONSTANT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

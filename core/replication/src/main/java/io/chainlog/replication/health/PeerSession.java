@@ -5,8 +5,12 @@ import io.chainlog.cluster.PeerMessage;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The probes to one peer process, and the delays that they show. It outlives epochs and serves all
- * logs that the two nodes share. Times are on the running clock of {@link LocalDelays}.
+ * The measurements of one peer process, for all logs that the two nodes share. Times are on the
+ * running clock of {@link LocalDelays}.
+ *
+ * <p>A probe waits behind the batches on its connection and for the peer's core thread, so it is
+ * late whenever the peer is busy. An echo has a connection and a thread of its own, and is sent
+ * only while a probe is late. A peer that answers either is not silent.
  */
 final class PeerSession {
   /** The baseline is the least round trip of the last one or two such intervals. */
@@ -15,28 +19,34 @@ final class PeerSession {
   /** The baseline before the first reply, which allows for a connection and its TLS handshake. */
   private static final long CONNECT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /**
-   * A head gets no lease over a link with twice this round trip, however normal that has become.
-   */
-  private static final long MAX_BASELINE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  /** The longest lease, which a head never gets over a link with this round trip. */
+  private static final long UNUSABLE_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A core thread that sends nothing for this long is hung, although its echoes are answered. */
+  private static final long HUNG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** How long the last echo describes the link. */
+  private static final long ECHO_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final NodeIdentity peer;
-  private final SendTimes sendTimes = new SendTimes(256);
+  private final ProbeSeries probes = new ProbeSeries();
+  private final ProbeSeries echoes = new ProbeSeries();
   private final DelayStatistics statistics = new DelayStatistics();
   private final IncomingTransfer incomingTransfer = new IncomingTransfer();
-  private final TransferGrace grace = new TransferGrace();
-  private long answeredSequence;
 
   /** The last probe that may have waited for the connection's handshake. */
   private long lastConnectingSequence;
 
-  private long oldestUnansweredNanos;
+  private long lastAnswerNanos;
+  private long lastMessageNanos;
   private long baselineStartNanos;
   private long currentMinimumNanos = CONNECT_NANOS;
   private long baselineNanos = CONNECT_NANOS;
-  private long roundTripNanos;
+  private long linkRoundTripNanos;
   private long pendingSyncNanos;
   private long lastDelayNanos;
+  private long graceNanos;
+  private long graceEndNanos;
   private boolean disconnected;
 
   PeerSession(NodeIdentity peer, long nowNanos) {
@@ -48,83 +58,109 @@ final class PeerSession {
     return peer;
   }
 
-  boolean isProbeDue(long intervalNanos, long nowNanos) {
-    // Thousands of probes would queue behind a large frame, and then delay each other.
-    if (nowNanos < grace.getBlockedEndNanos() && hasUnansweredProbe()) {
-      return false;
-    }
-    long sequence = sendTimes.getLastSequence();
-    return sequence == 0 || nowNanos - sendTimes.getSendNanos(sequence) >= intervalNanos;
+  ProbeSeries getProbes() {
+    return probes;
   }
 
-  PeerMessage.Probe createProbe(long nowNanos) {
-    if (!hasUnansweredProbe()) {
-      oldestUnansweredNanos = nowNanos;
-    }
-    return new PeerMessage.Probe(sendTimes.recordSend(nowNanos));
+  ProbeSeries getEchoes() {
+    return echoes;
   }
 
   /** Returns false, and changes nothing, for a reply that is outdated. */
   boolean recordReply(PeerMessage.ProbeReply reply, long nowNanos) {
-    if (reply.sequence() <= answeredSequence || !sendTimes.hasSequence(reply.sequence())) {
+    if (probes.getAnsweredSequence() == 0) {
+      lastConnectingSequence = probes.getLastSequence();
+    }
+    if (!probes.recordAnswer(reply.sequence(), nowNanos)) {
       return false;
     }
-    if (answeredSequence == 0) {
-      lastConnectingSequence = sendTimes.getLastSequence();
-    }
-    answeredSequence = reply.sequence();
-    oldestUnansweredNanos = sendTimes.getSendNanos(answeredSequence + 1);
-    if (sendTimes.getSendNanos(answeredSequence) >= grace.getBlockedEndNanos()) {
-      roundTripNanos = nowNanos - sendTimes.getSendNanos(answeredSequence);
-      updateBaseline(nowNanos);
-      roundTripNanos -=
-          Math.clamp(roundTripNanos - baselineNanos, 0, grace.getDiscountNanos(nowNanos));
-    } else {
-      roundTripNanos = Math.min(roundTripNanos, baselineNanos);
+    lastAnswerNanos = nowNanos;
+    updateBaseline(nowNanos);
+    linkRoundTripNanos = probes.getRoundTripNanos();
+    if (hasSlowTransfer(nowNanos)) {
+      linkRoundTripNanos = Math.min(linkRoundTripNanos, baselineNanos);
+    } else if (echoes.measureIdleNanos(nowNanos) < ECHO_LIFETIME_NANOS) {
+      linkRoundTripNanos = Math.min(linkRoundTripNanos, echoes.measureRoundTripNanos(nowNanos));
     }
     pendingSyncNanos = reply.pendingSyncNanos();
-    lastDelayNanos = Math.max(roundTripNanos - baselineNanos, reply.recentSyncNanos());
+    lastDelayNanos = Math.max(linkRoundTripNanos - baselineNanos, reply.recentSyncNanos());
     return true;
+  }
+
+  void recordEcho(PeerMessage.Echo echo, long nowNanos) {
+    if (echoes.recordAnswer(echo.sequence(), nowNanos)) {
+      lastAnswerNanos = nowNanos;
+      // Replies may then be seconds apart. If most links are that slow, the timeout must rise.
+      if (hasSlowTransfer(nowNanos)) {
+        statistics.recordDelay(echoes.getRoundTripNanos() - baselineNanos, nowNanos);
+      }
+    }
+  }
+
+  /**
+   * The peer's core thread has sent something. That shows only one direction of the link, so it
+   * counts as an answer only if there are no echoes.
+   */
+  void recordMessage(boolean hasEchoes, long nowNanos) {
+    lastMessageNanos = nowNanos;
+    lastAnswerNanos = hasEchoes ? lastAnswerNanos : nowNanos;
+  }
+
+  /** A slow transfer shares a network interface with this link, and may delay every packet. */
+  void recordSlowTransfer(long nextGraceNanos, long nowNanos) {
+    if (nowNanos + nextGraceNanos > graceEndNanos) {
+      graceNanos = nextGraceNanos;
+      graceEndNanos = nowNanos + nextGraceNanos;
+    }
+  }
+
+  /** Returns by how much a slow transfer may delay packets, or 0. */
+  long getGraceNanos(long nowNanos) {
+    return hasSlowTransfer(nowNanos) ? graceNanos : 0;
+  }
+
+  private boolean hasSlowTransfer(long nowNanos) {
+    return nowNanos < graceEndNanos;
+  }
+
+  /** Returns how far the last or the pending probe's round trip exceeds the baseline. */
+  long measureProbeDelayNanos(long nowNanos) {
+    return probes.measureRoundTripNanos(nowNanos) - baselineNanos;
+  }
+
+  /** Returns for how long an answer has been overdue, and none has arrived. */
+  long measureSilenceNanos(long nowNanos) {
+    long pendingNanos = probes.measurePendingNanos(nowNanos);
+    if (disconnected) {
+      return pendingNanos;
+    }
+    if (linkRoundTripNanos >= UNUSABLE_ROUND_TRIP_NANOS
+        && probes.getAnsweredSequence() > lastConnectingSequence) {
+      return linkRoundTripNanos;
+    }
+    long silenceNanos = Math.min(pendingNanos - baselineNanos, nowNanos - lastMessageNanos);
+    if (silenceNanos < HUNG_NANOS) {
+      // An echo needs one more round trip.
+      silenceNanos =
+          Math.min(pendingNanos - baselineNanos, nowNanos - lastAnswerNanos) - getBaselineNanos();
+    }
+    return silenceNanos - getGraceNanos(nowNanos);
   }
 
   IncomingTransfer getIncomingTransfer() {
     return incomingTransfer;
   }
 
-  TransferGrace getTransferGrace() {
-    return grace;
-  }
-
-  boolean hasUnansweredProbe() {
-    return answeredSequence < sendTimes.getLastSequence();
-  }
-
-  /** Returns how far the last or the pending round trip exceeds the link's baseline. */
-  long computeNetworkDelayNanos(long nowNanos) {
-    long pendingNanos =
-        hasUnansweredProbe()
-            ? nowNanos
-                - Math.max(
-                    oldestUnansweredNanos + grace.getDiscountNanos(nowNanos),
-                    grace.getBlockedEndNanos())
-            : 0;
-    return Math.max(roundTripNanos, pendingNanos) - (disconnected ? 0 : baselineNanos);
-  }
-
   long getPendingSyncNanos() {
     return pendingSyncNanos;
   }
 
-  long getRoundTripNanos() {
-    return roundTripNanos;
-  }
-
   /** Returns the link's normal round trip, or 0 before the first reply. */
   long getBaselineNanos() {
-    return answeredSequence == 0 ? 0 : baselineNanos;
+    return probes.getAnsweredSequence() == 0 ? 0 : baselineNanos;
   }
 
-  /** Returns the completed network or disk delay, whichever is longer, of the last reply. */
+  /** Returns the last reply's delay by the link or the disk. It excludes the peer's queues. */
   long getLastDelayNanos() {
     return lastDelayNanos;
   }
@@ -148,9 +184,9 @@ final class PeerSession {
       currentMinimumNanos = CONNECT_NANOS;
     }
     long sampleNanos =
-        answeredSequence > lastConnectingSequence
-            ? Math.min(roundTripNanos, MAX_BASELINE_NANOS)
-            : roundTripNanos;
+        probes.getAnsweredSequence() > lastConnectingSequence
+            ? Math.min(probes.getRoundTripNanos(), UNUSABLE_ROUND_TRIP_NANOS / 2)
+            : probes.getRoundTripNanos();
     currentMinimumNanos = Math.min(currentMinimumNanos, sampleNanos);
     baselineNanos = Math.min(baselineNanos, sampleNanos);
   }

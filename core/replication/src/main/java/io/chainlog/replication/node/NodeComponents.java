@@ -1,5 +1,6 @@
 package io.chainlog.replication.node;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
@@ -181,6 +182,21 @@ final class NodeComponents implements PeerMessenger {
     @Override
     public void sendMessage(NodeIdentity target, PeerMessage message) {
       NodeComponents.this.sendMessage(target, message);
+    }
+
+    @Override
+    public boolean hasEchoes() {
+      return table.getClusterVersion() >= ClusterVersion.RELEASE_1_2;
+    }
+
+    @Override
+    public String getSite(String nodeId) {
+      return table.getSite(nodeId);
+    }
+
+    @Override
+    public void submitThroughClientThreads(Runnable task) {
+      environment.submitThroughClientThreads(task);
     }
 
     @Override

@@ -25,7 +25,6 @@ import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.ClusterClock;
 import io.chainlog.replication.MemoryLimits;
 import io.chainlog.replication.Ticks;
-import io.chainlog.replication.health.DelayMeter;
 import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.storage.LogStore;
@@ -150,24 +149,18 @@ public final class NodeCore {
 
   /** Safe on any thread. It must precede the {@code Welcome} that carries {@code connectionId}. */
   public void handleClientOpen(long connectionId, ClientConnection connection) {
+    components.getHealth().getClientQueues().recordConnection();
     router.getConnections().addConnection(connectionId, connection);
   }
 
   public void handleClientClose(ClientConnection connection) {
-    components.getHealth().getReconnects().recordClientClose();
     router.handleClientClose(connection);
   }
 
   public void handlePeerMessage(NodeIdentity sender, PeerMessage message) {
-    components.getHealth().recordMessage(sender);
+    components.getHealth().handleMessage(sender, message);
     Replica replica = replicas.get(message.logId());
-    if (message instanceof PeerMessage.Probe probe) {
-      components.getHealth().handleProbe(sender, probe);
-    } else if (message instanceof PeerMessage.ProbeReply reply) {
-      components.getHealth().handleProbeReply(sender, reply);
-    } else if (message instanceof PeerMessage.TransferNotice notice) {
-      components.getHealth().handleTransferNotice(sender, notice);
-    } else if (replica != null) {
+    if (replica != null) {
       replica.handlePeerMessage(sender, message);
       if (message instanceof PeerMessage.RangeReport && replica.executeDeletionOrder()) {
         replicas.remove(message.logId());
@@ -257,10 +250,6 @@ public final class NodeCore {
   public ShutdownRecord createShutdownRecord() {
     return shutdownTracker.createRecord(
         descriptor.identity().incarnation(), getTable().getVersion() > 0);
-  }
-
-  public DelayMeter getDelays() {
-    return components.getHealth().getDelays();
   }
 
   public NodeLatencies getLatencies() {
@@ -384,7 +373,7 @@ public final class NodeCore {
         poller.hasLeaderContact(),
         store.getFreeDiskBytes(),
         poller.getExtraDelayMs(),
-        getDelays().getDelay(),
+        components.getHealth().getDelay(),
         components.getHealth().listSuspicions(),
         createReports(),
         scheduler.getWallClockMillis(),

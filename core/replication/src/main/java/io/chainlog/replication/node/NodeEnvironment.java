@@ -36,6 +36,9 @@ public interface NodeEnvironment {
     return 0;
   }
 
+  /** Runs {@code task} on the core thread after it has passed the queues of client requests. */
+  default void submitThroughClientThreads(Runnable task) {}
+
   /** Sends a poll, and connects if needed. It may be dropped. */
   void sendPoll(String controllerAddress, Poll poll);
 

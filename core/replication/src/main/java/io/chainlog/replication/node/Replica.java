@@ -116,13 +116,8 @@ final class Replica {
   void handleLateAppend(
       ClientConnection connection, Request.ReportLateAppend report, int watcherCount) {
     recordActivity();
-    if (report.waitedMs()
-            >= ChainMonitor.computeLateClientMs(parts.getAppender().computeAppendsPerSecond())
-        && parts.getRefuser().createRoute().addresses().indexOf(report.headAddress()) == 0) {
-      monitor.recordLateClient(connection, watcherCount);
-      if (report.isRejected()) {
-        monitor.recordRejectedClient();
-      }
+    if (parts.getRefuser().createRoute().addresses().indexOf(report.headAddress()) == 0) {
+      monitor.recordLateClient(connection, report, watcherCount);
     }
   }
 
@@ -172,7 +167,6 @@ final class Replica {
       changeRole(parts.createLearnerRole(next));
     }
     monitor.setPeers(role == null ? List.of() : listPeers(next));
-    monitor.setHead(role instanceof MemberRole ? next.members().getFirst().identity() : null);
     if (role != null) {
       role.updateLearners(next.learners());
     }
@@ -236,6 +230,7 @@ final class Replica {
       return;
     }
     recordActivity();
+    monitor.recordAppend();
     appends.handleAppend(connection, append);
   }
 
@@ -294,7 +289,14 @@ final class Replica {
       monitor.recordWork();
     }
     idleReport = null;
-    monitor.handleTick(isChainDelayed(), nowNanos);
+    monitor.handleTick(
+        new ChainMonitor.Sample(
+            appends != null,
+            isChainDelayed(),
+            appends != null && appends.hasHeldAppends(),
+            log.getCommitOffset(),
+            log.getEndOffset()),
+        nowNanos);
     reads.handleTick();
     role.handleTick();
     parts.getRequestIds().handleTick();

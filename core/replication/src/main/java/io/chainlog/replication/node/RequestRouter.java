@@ -86,9 +86,6 @@ final class RequestRouter {
       case Request.WatchRoute poll ->
           refuseAbsentReplica(connection, correlationId, poll.logId(), ErrorCode.NOT_SERVING);
       case Request.ReportLateAppend report -> {
-        node.getHealth()
-            .getReconnects()
-            .recordLateReport(connection, report.logId(), report.waitedMs());
         routeWatchers.handleLateAppend(connection, report);
         Replica replica = replicaFinder.apply(report.logId());
         if (replica != null) {

@@ -11,7 +11,7 @@ import io.netty.buffer.ByteBuf;
 
 /**
  * The first frame of a peer connection. The acceptor answers with one frame, and after that only
- * the connector sends.
+ * the connector sends, except for echoes.
  *
  * <pre>
  * handshake := length:i32 magic:i32 version:i32 clusterId:i64 purpose:u8 sender:identity receiver:identity
@@ -41,7 +41,10 @@ public record PeerHandshake(
     SECOND_LIVENESS,
 
     /** A gateway asks whether tokens are valid, and the acceptor answers each question. */
-    CREDENTIALS
+    CREDENTIALS,
+
+    /** Echoes, which the acceptor returns, and transfer notices. Only from cluster version 4 on. */
+    ECHO
   }
 
   @SuppressWarnings("EnumOrdinal")

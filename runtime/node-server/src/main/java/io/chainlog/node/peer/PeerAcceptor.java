@@ -33,7 +33,7 @@ import java.util.function.Function;
 
 /**
  * The incoming connections from other nodes. Handshakes are decoded on the background loop, and
- * answered after the connection has moved to the core loop or the copy loop.
+ * answered after the connection has moved to the loop of its purpose.
  */
 public final class PeerAcceptor {
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
@@ -148,6 +148,13 @@ public final class PeerAcceptor {
       answerCredentialQuestions(channel);
     } else if (LivenessLink.PURPOSES.contains(handshake.purpose())) {
       holdConnection(channel, LivenessLink.PURPOSES.indexOf(handshake.purpose()));
+    } else if (handshake.purpose() == Purpose.ECHO) {
+      Sockets.moveChannel(
+          channel,
+          runtime.echoLoop(),
+          () ->
+              acceptMessages(
+                  channel, message -> handleEchoMessage(channel, handshake.sender(), message)));
     } else if (handshake.purpose() == Purpose.COPY) {
       Sockets.moveChannel(
           channel,
@@ -193,6 +200,17 @@ public final class PeerAcceptor {
                       verdict.encodeVerdict(channel.alloc().buffer(/* initialCapacity= */ 32)));
             });
     var _ = sendReply(channel, "");
+  }
+
+  /** A sender that does not read its echoes loses them, so that they take no memory. */
+  private void handleEchoMessage(Channel channel, NodeIdentity sender, PeerMessage message) {
+    if (!(message instanceof PeerMessage.Echo)) {
+      coreLoop.execute(() -> messageHandler.accept(sender, message));
+    } else if (channel.isWritable()) {
+      ByteBuf frame = channel.alloc().buffer();
+      PeerCodec.encodeMessage(message, frame);
+      var _ = channel.writeAndFlush(frame, channel.voidPromise());
+    }
   }
 
   private void observeCopyProgress(Channel channel, NodeIdentity sender) {
@@ -243,17 +261,17 @@ public final class PeerAcceptor {
   }
 
   private void acceptConnection(Channel channel, NodeIdentity sender, Executor deliveryExecutor) {
+    acceptMessages(
+        channel, message -> deliveryExecutor.execute(() -> messageHandler.accept(sender, message)));
+  }
+
+  private static void acceptMessages(Channel channel, Consumer<PeerMessage> handler) {
     channel
         .pipeline()
         .get(FrameDecoder.class)
         .replaceHandler(
             PeerCodec.MAX_FRAME_BYTES,
-            (input, frameBytes) ->
-                PeerCodec.decodeMessage(input, frameBytes)
-                    .ifPresent(
-                        message ->
-                            deliveryExecutor.execute(
-                                () -> messageHandler.accept(sender, message))));
+            (input, frameBytes) -> PeerCodec.decodeMessage(input, frameBytes).ifPresent(handler));
     var _ = sendReply(channel, "");
   }
 

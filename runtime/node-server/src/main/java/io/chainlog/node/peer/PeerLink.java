@@ -19,14 +19,15 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The messages for one process: copies on the copy loop, or all others on the core loop. */
+/** One connection to a process: for copies on the copy loop, and otherwise on the core loop. */
 final class PeerLink extends OutboundLink {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
   private static final long HARD_LIMIT_BYTES = 32 << 20;
 
   private final NodeRuntime runtime;
   private final NodeDescriptor target;
-  private final boolean copy;
+  private final Purpose purpose;
+  private final Consumer<PeerMessage> echoHandler;
   private final Consumer<NodeIdentity> disconnectHandler;
   private BacklogTimer backlogTimer = new BacklogTimer();
   private String lastRefusal = "";
@@ -37,21 +38,27 @@ final class PeerLink extends OutboundLink {
   PeerLink(
       NodeRuntime runtime,
       NodeDescriptor target,
-      boolean copy,
-      Consumer<NodeIdentity> disconnectHandler) {
+      Purpose purpose,
+      Consumer<NodeIdentity> disconnectHandler,
+      Consumer<PeerMessage> echoHandler) {
     super(
         runtime.sockets(),
-        copy ? runtime.copyLoop() : runtime.coreLoop().getEventLoop(),
+        purpose == Purpose.COPY ? runtime.copyLoop() : runtime.coreLoop().getEventLoop(),
         runtime.backgroundLoop(),
         HostPort.parseAddress(target.peerAddress()));
     this.runtime = runtime;
     this.target = target;
-    this.copy = copy;
+    this.purpose = purpose;
+    this.echoHandler = echoHandler;
     this.disconnectHandler = disconnectHandler;
   }
 
   long getBacklogNanos() {
     return backlogTimer.getBacklogNanos();
+  }
+
+  Purpose getPurpose() {
+    return purpose;
   }
 
   NodeIdentity getTarget() {
@@ -94,7 +101,7 @@ final class PeerLink extends OutboundLink {
 
   @Override
   protected void handleConnect(Channel channel) {
-    sendHandshake(runtime, channel, copy ? Purpose.COPY : Purpose.REPLICATION, target.identity());
+    sendHandshake(runtime, channel, purpose, target.identity());
   }
 
   @Override
@@ -111,8 +118,17 @@ final class PeerLink extends OutboundLink {
 
   private void handleReply(Channel channel, String refusal) {
     if (refusal.isEmpty()) {
+      if (purpose == Purpose.ECHO) {
+        channel
+            .pipeline()
+            .get(FrameDecoder.class)
+            .replaceHandler(
+                PeerHandshake.MAX_FRAME_BYTES,
+                (input, frameBytes) ->
+                    PeerCodec.decodeMessage(input, frameBytes).ifPresent(echoHandler));
+      }
       markReady(channel);
-      if (!copy) {
+      if (purpose == Purpose.REPLICATION) {
         runtime.backgroundLoop().execute(() -> openLivenessLinks(channel));
       }
       return;

@@ -3,12 +3,15 @@ package io.chainlog.node.peer;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.peer.PeerHandshake.Purpose;
 import io.chainlog.node.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The outgoing connections to other nodes. Its methods run on the core loop. */
 public final class PeerSender {
@@ -16,6 +19,7 @@ public final class PeerSender {
 
   private final NodeRuntime runtime;
   private final Consumer<NodeIdentity> disconnectHandler;
+  private final BiConsumer<NodeIdentity, PeerMessage> echoHandler;
 
   /** By node id. A chain may still list a dead process while another lists its successor. */
   private final Map<String, List<PeerLink>> links = new HashMap<>();
@@ -25,8 +29,12 @@ public final class PeerSender {
   /** Confined to the copy loop. */
   private final Map<NodeIdentity, PeerLink> copyLinks = new HashMap<>();
 
-  public PeerSender(NodeRuntime runtime, Consumer<NodeIdentity> disconnectHandler) {
+  public PeerSender(
+      NodeRuntime runtime,
+      Consumer<NodeIdentity> disconnectHandler,
+      BiConsumer<NodeIdentity, PeerMessage> echoHandler) {
     this.runtime = runtime;
+    this.echoHandler = echoHandler;
     this.disconnectHandler =
         identity -> runtime.coreLoop().runGuarded(() -> disconnectHandler.accept(identity));
   }
@@ -36,7 +44,12 @@ public final class PeerSender {
       runtime.copyLoop().execute(() -> sendCopyMessage(target, message));
       return;
     }
-    PeerLink link = getLink(target);
+    // A notice must pass the batches too. No echo has a connection below cluster version 4.
+    boolean passesBatches =
+        message instanceof PeerMessage.Echo
+            || (message instanceof PeerMessage.TransferNotice
+                && findLink(target.identity(), Purpose.ECHO) != null);
+    PeerLink link = getLink(target, passesBatches ? Purpose.ECHO : Purpose.REPLICATION);
     link.queueMessage(message);
     if (!link.dirty) {
       link.dirty = true;
@@ -45,12 +58,8 @@ public final class PeerSender {
   }
 
   public boolean isWritable(NodeIdentity target) {
-    for (PeerLink link : links.getOrDefault(target.nodeId(), List.of())) {
-      if (link.getTarget().equals(target) && link.getQueuedBytes() >= SOFT_LIMIT_BYTES) {
-        return false;
-      }
-    }
-    return true;
+    PeerLink link = findLink(target, Purpose.REPLICATION);
+    return link == null || link.getQueuedBytes() < SOFT_LIMIT_BYTES;
   }
 
   public long getBacklogNanos() {
@@ -70,16 +79,32 @@ public final class PeerSender {
     dirtyLinks.clear();
   }
 
-  private PeerLink getLink(NodeDescriptor target) {
-    List<PeerLink> nodeLinks =
-        links.computeIfAbsent(target.identity().nodeId(), _ -> new ArrayList<>());
-    for (PeerLink link : nodeLinks) {
-      if (link.getTarget().equals(target.identity())) {
+  private @Nullable PeerLink findLink(NodeIdentity target, Purpose purpose) {
+    for (PeerLink link : links.getOrDefault(target.nodeId(), List.of())) {
+      if (link.getPurpose() == purpose && link.getTarget().equals(target)) {
         return link;
       }
     }
-    nodeLinks.removeIf(link -> link.isDisconnected() && !link.dirty);
-    var link = new PeerLink(runtime, target, false, disconnectHandler);
+    return null;
+  }
+
+  private PeerLink getLink(NodeDescriptor target, Purpose purpose) {
+    PeerLink existing = findLink(target.identity(), purpose);
+    if (existing != null) {
+      return existing;
+    }
+    List<PeerLink> nodeLinks =
+        links.computeIfAbsent(target.identity().nodeId(), _ -> new ArrayList<>());
+    nodeLinks.removeIf(
+        link -> link.isDisconnected() && !link.dirty && link.getPurpose() == purpose);
+    var link =
+        new PeerLink(
+            runtime,
+            target,
+            purpose,
+            purpose == Purpose.ECHO ? _ -> {} : disconnectHandler,
+            echo ->
+                runtime.coreLoop().runGuarded(() -> echoHandler.accept(target.identity(), echo)));
     nodeLinks.add(link);
     return link;
   }
@@ -88,7 +113,8 @@ public final class PeerSender {
   private void sendCopyMessage(NodeDescriptor target, PeerMessage message) {
     PeerLink link =
         copyLinks.computeIfAbsent(
-            target.identity(), _ -> new PeerLink(runtime, target, true, copyLinks::remove));
+            target.identity(),
+            _ -> new PeerLink(runtime, target, Purpose.COPY, copyLinks::remove, _ -> {}));
     link.queueMessage(message);
     link.flushFrames();
   }

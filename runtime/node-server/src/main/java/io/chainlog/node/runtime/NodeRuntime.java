@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * @param backgroundLoop accepts and authenticates peers, and relays admin requests
  * @param copyLoop carries the connections of copies
+ * @param echoLoop returns the echoes of peers, and must do nothing else
  * @param handshakeGroup accepts and authenticates clients
  * @param clusterId 0 until the node has joined a cluster
  * @param topicGeneration that of the chain table, for threads other than the core loop
@@ -27,5 +28,6 @@ public record NodeRuntime(
     NodeLoop coreLoop,
     EventLoop backgroundLoop,
     EventLoop copyLoop,
+    EventLoop echoLoop,
     EventLoopGroup handshakeGroup,
     EventCounts<ErrorCode> refusals) {}

@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * A real node's core thread, client loop and handshake thread, which pay the {@link CostModel} on
- * shared cores. As on a real node, peer messages and timers pass the queue of client requests.
+ * A real node's core, client, handshake and echo threads, which pay the {@link CostModel} on shared
+ * cores. As on a real node, peer messages and timers pass the queue of client requests.
  */
 final class CostedThreads implements NodeThreads {
   /** The requests that the core takes before it turns to its sockets and timers again. */
@@ -37,6 +37,7 @@ final class CostedThreads implements NodeThreads {
   private final Processor.SimulatedThread coreThread;
   private final Processor.SimulatedThread clientLoop;
   private final Processor.SimulatedThread handshakeThread;
+  private final Processor.SimulatedThread echoThread;
   private final ArrayDeque<Input> decodedRequests = new ArrayDeque<>();
   private final Set<Object> writtenPeerSockets = new HashSet<>();
   private final UtilizationMeter meter;
@@ -55,6 +56,7 @@ final class CostedThreads implements NodeThreads {
     coreThread = processor.createThread();
     clientLoop = processor.createThread();
     handshakeThread = processor.createThread();
+    echoThread = processor.createThread();
     runtime.setFlushHandler(this::handleStepEnd);
     meter = new UtilizationMeter(costs.coreCount());
     sampleUtilization();
@@ -77,6 +79,21 @@ final class CostedThreads implements NodeThreads {
             ? replicate.batch().getEntryCount()
             : 0;
     runOnCore(costs.taskNanos() + entryCount * costs.entryNanos(), handler);
+  }
+
+  @Override
+  public void submitThroughClientThreads(Runnable task) {
+    Runnable handOff =
+        () -> {
+          decodedRequests.add(new Input(costs.taskNanos(), task));
+          dispatchNextChunk();
+        };
+    handshakeThread.submitTask(0, () -> clientLoop.submitTask(0, handOff));
+  }
+
+  @Override
+  public void submitEcho(Runnable task) {
+    echoThread.submitTask(costs.readNanos() + costs.writeNanos(), () -> runtime.deliverInput(task));
   }
 
   @Override

@@ -30,6 +30,16 @@ final class InstantThreads implements NodeThreads, NodeThreads.ClientSocket {
   }
 
   @Override
+  public void submitThroughClientThreads(Runnable task) {
+    runtime.schedule(0, task);
+  }
+
+  @Override
+  public void submitEcho(Runnable task) {
+    submitTask(task);
+  }
+
+  @Override
   public void recordPeerWrite(Object peerSocket) {}
 
   @Override

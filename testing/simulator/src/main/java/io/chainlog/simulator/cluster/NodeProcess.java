@@ -2,6 +2,7 @@ package io.chainlog.simulator.cluster;
 
 import io.chainlog.archive.serve.ArchiveReader;
 import io.chainlog.cluster.CatalogRecord;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.NodeUtilization;
@@ -37,8 +38,12 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
   private static final int PEER_SOFT_LIMIT_MESSAGES = 30;
   private static final String DISCONNECT = "disconnect";
 
-  /** The two connections to a peer process. */
-  private record PeerChannels(Network.Channel replication, Network.Channel copy) {}
+  /** The connections to a peer process. */
+  private record PeerChannels(
+      Network.Channel replication,
+      Network.Channel copy,
+      Network.Channel echo,
+      Network.Channel returnedEcho) {}
 
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
@@ -182,7 +187,22 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
       cluster.countState(RareState.LOOKUP_ANSWERED_BY_HOLDER);
     }
     PeerChannels channels = getChannels(target.identity().nodeId());
-    var channel = message instanceof PeerMessage.CopyMessage ? channels.copy : channels.replication;
+    if (message instanceof PeerMessage.Echo) {
+      queueOutput(
+          () -> {
+            threads.recordPeerWrite(channels.echo);
+            channels.echo.sendUnreliably(message, () -> returnEcho(target.identity(), message));
+          });
+      return;
+    }
+    var channel =
+        switch (message) {
+          case PeerMessage.CopyMessage _ -> channels.copy;
+          case PeerMessage.TransferNotice _
+              when core.getTable().getClusterVersion() >= ClusterVersion.RELEASE_1_2 ->
+              channels.echo;
+          default -> channels.replication;
+        };
     queueOutput(
         () -> {
           threads.recordPeerWrite(channel);
@@ -201,6 +221,11 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
         .mapToLong(channels -> channels.replication.getBacklogNanos())
         .max()
         .orElse(0);
+  }
+
+  @Override
+  public void submitThroughClientThreads(Runnable task) {
+    threads.submitThroughClientThreads(task);
   }
 
   @Override
@@ -289,7 +314,9 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
       channels =
           new PeerChannels(
               network.openChannel(node.getName(), nodeId),
-              network.openChannel(node.getName(), nodeId));
+              network.openChannel(node.getName(), nodeId),
+              network.openChannel(node.getName(), nodeId),
+              network.openChannel(nodeId, node.getName()));
       channels.replication.setProgressListener(
           (byteCount, pendingBytes) -> {
             NodeProcess peer = cluster.getNode(nodeId).findProcess();
@@ -308,6 +335,15 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
       peerChannels.put(nodeId, channels);
     }
     return channels;
+  }
+
+  private void returnEcho(NodeIdentity target, PeerMessage echo) {
+    NodeProcess peer = cluster.getNode(target.nodeId()).findProcess();
+    if (peer != null && peer.identity.equals(target)) {
+      Runnable delivery = () -> submitTask(() -> core.handlePeerMessage(target, echo));
+      peer.threads.submitEcho(
+          () -> getChannels(target.nodeId()).returnedEcho.sendUnreliably(echo, delivery));
+    }
   }
 
   private void deliverToPeer(NodeIdentity target, PeerMessage message) {

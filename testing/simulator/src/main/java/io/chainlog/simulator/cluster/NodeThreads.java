@@ -25,6 +25,12 @@ interface NodeThreads extends Scheduler {
 
   void receivePeerMessage(PeerMessage message, Runnable handler);
 
+  /** Runs {@code task} on the core thread after it has passed the queues of client requests. */
+  void submitThroughClientThreads(Runnable task);
+
+  /** Runs {@code task} on the thread that returns echoes. */
+  void submitEcho(Runnable task);
+
   /** Accounts for a message that the present flush writes to {@code peerSocket}. */
   void recordPeerWrite(Object peerSocket);
 

@@ -135,6 +135,7 @@ class ArchivedEndScenarioTest extends ArchivedScenario {
     runFor(1_000);
     log.recordLossOfReplicas(new OffsetRange(0, log.getCommitOffset()));
     cluster.getNodes().forEach(SimulatedNode::wipeDisk);
+    cluster.getNodes().forEach(client::closeConnection);
     if (oldDisk != null) {
       nodeA.rollBackDisk(oldDisk);
     }

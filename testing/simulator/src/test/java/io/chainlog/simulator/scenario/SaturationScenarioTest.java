@@ -7,8 +7,8 @@ import io.chainlog.simulator.cluster.CostModel;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.workload.Fleet;
 import io.chainlog.storage.StorageOptions;
-import io.chainlog.testkit.ExpectedFailure;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 
 /** Hundreds of devices with the client library, on nodes whose work takes processor time. */
 class SaturationScenarioTest extends Scenario {
@@ -18,6 +18,9 @@ class SaturationScenarioTest extends Scenario {
   private static final int UNBATCHED_CAPACITY = 2_500;
 
   private static final int NORMAL_RATE = UNBATCHED_CAPACITY * 6 / 10;
+
+  /** About four fifths of what the normal rate needs. */
+  private static final int NARROW_BYTES_PER_SECOND = 200_000;
 
   private Fleet fleet;
 
@@ -56,8 +59,45 @@ class SaturationScenarioTest extends Scenario {
     assertThat(fleet.runLoad(NORMAL_RATE, 2_000).backlogCount()).isLessThan(NORMAL_RATE / 2);
   }
 
-  @RepeatedTest(1)
-  @ExpectedFailure(bug = "K22", message = "epochs without a fault of a node")
+  @RepeatedTest(3)
+  void replacesAHeadWhoseLinkIsSlightlyTooNarrowForItsClients() {
+    startFleet();
+    fleet.runLoad(NORMAL_RATE, 4_000);
+    var narrowHead = getMembers().getFirst();
+
+    network.setInboundBandwidth(narrowHead.getName(), NARROW_BYTES_PER_SECOND);
+    fleet.runLoad(NORMAL_RATE, 3_000);
+
+    assertThat(getMembers().getFirst()).isNotEqualTo(narrowHead);
+  }
+
+  @RepeatedTest(3)
+  void keepsTheChainThroughALongOverloadAndThenReplacesACutOffHead() {
+    startFleet();
+    fleet.runLoad(3 * UNBATCHED_CAPACITY, 12_000);
+    fleet.runLoad(NORMAL_RATE, 3_000);
+    assertThat(getChain().epoch()).as("epochs without a fault of a node").isEqualTo(1);
+    String headId = getMembers().getFirst().getName();
+
+    network.blockMessages((from, to, _) -> from.startsWith("device") && to.equals(headId));
+    fleet.runLoad(NORMAL_RATE, 2_000);
+
+    assertThat(getMembers().getFirst().getName()).isNotEqualTo(headId);
+  }
+
+  @RepeatedTest(3)
+  void removesAMemberThatStopsDuringAnOverload(RepetitionInfo repetition) {
+    startFleet();
+    fleet.runLoad(3 * UNBATCHED_CAPACITY, 3_000);
+    var paused = getMembers().get(repetition.getCurrentRepetition() % 3);
+
+    paused.pauseProcess();
+    fleet.runLoad(3 * UNBATCHED_CAPACITY, 150);
+
+    assertThat(getMembers()).doesNotContain(paused);
+  }
+
+  @RepeatedTest(10)
   void keepsTheChainThroughAReconnectAndAnOverload() {
     startFleet();
 

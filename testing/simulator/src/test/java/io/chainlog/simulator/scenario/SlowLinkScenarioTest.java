@@ -79,8 +79,7 @@ class SlowLinkScenarioTest extends LoadScenario {
     assertThat(getMembers()).containsExactly(nodeA, nodeC);
   }
 
-  @RepeatedTest(1)
-  @ExpectedFailure(bug = "t10-2", message = "logId=")
+  @RepeatedTest(LOAD_SEED_COUNT)
   void removesMemberWhoseSlowLinkBlocksAnotherLog() {
     cluster = new SimulatedCluster(loop, new ClusterShape(3, 3, 4, 3, 2, 200_000, 1_000_000));
     startCluster();
@@ -175,8 +174,7 @@ class SlowLinkScenarioTest extends LoadScenario {
     assertThat(appendWithin(LOG_ID, 1 << 20, 10_000)).isTrue();
   }
 
-  @RepeatedTest(1)
-  @ExpectedFailure(bug = "t10-2", message = "append below the minimum rate")
+  @RepeatedTest(SEED_COUNT)
   void commitsLargeAppendIfAllLinksAreBelowTheMinimumRate() {
     startChain(3);
     cluster.addNode();

@@ -1,0 +1,69 @@
+package io.chainlog.replication.health;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides whether a head's own work explains its late clients. Another head would have the same
+ * work, and their resent appends as well.
+ */
+final class HeadBacklog {
+  /** Clients stay late for a while after the queues have emptied. */
+  private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A backlog that commits nothing for this long is a fault. */
+  private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long SLOW_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final ClientQueueMonitor queues;
+  private boolean hasNewAppend;
+  private int connectionCount;
+  private long commitOffset;
+  private long sampledEndOffset;
+  private long sampleNanos;
+  private long lastInputNanos;
+  private long lastEmptyNanos;
+  private long lastBacklogNanos;
+  private long stallStartNanos;
+
+  HeadBacklog(ClientQueueMonitor queues, long nowNanos) {
+    this.queues = queues;
+    this.sampleNanos = nowNanos;
+    this.lastEmptyNanos = nowNanos;
+    this.stallStartNanos = nowNanos;
+    this.lastInputNanos = nowNanos - LIFETIME_NANOS;
+    this.lastBacklogNanos = nowNanos - LIFETIME_NANOS;
+  }
+
+  void recordAppend() {
+    hasNewAppend = true;
+  }
+
+  /** Returns whether appends have waited in the head, or for its chain, within the last second. */
+  boolean updateBacklog(ChainMonitor.Sample sample, long nowNanos) {
+    if (hasNewAppend || connectionCount != queues.getConnectionCount()) {
+      hasNewAppend = false;
+      connectionCount = queues.getConnectionCount();
+      lastInputNanos = nowNanos;
+    }
+    if (sample.commitOffset() >= sampledEndOffset) {
+      sampledEndOffset = sample.endOffset();
+      sampleNanos = nowNanos;
+    }
+    if (!sample.hasHeldAppends()) {
+      lastEmptyNanos = nowNanos;
+    }
+    // Slow threads explain nothing in a head that receives nothing.
+    if ((queues.hasBacklog(nowNanos) && nowNanos - lastInputNanos < LIFETIME_NANOS)
+        || nowNanos - lastEmptyNanos >= 2 * ClientQueueMonitor.BACKLOG_NANOS
+        || nowNanos - sampleNanos >= SLOW_COMMIT_NANOS) {
+      lastBacklogNanos = nowNanos;
+    }
+    boolean hasBacklog = nowNanos - lastBacklogNanos < LIFETIME_NANOS;
+    if (!hasBacklog || commitOffset != sample.commitOffset()) {
+      commitOffset = sample.commitOffset();
+      stallStartNanos = nowNanos;
+    }
+    return hasBacklog && nowNanos - stallStartNanos < MAX_STALL_NANOS;
+  }
+}
