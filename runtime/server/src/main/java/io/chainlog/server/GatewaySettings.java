@@ -2,9 +2,7 @@ package io.chainlog.server;
 
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.gatewayserver.GatewayConfig;
-import io.chainlog.node.runtime.NodeConfig;
 import io.chainlog.transport.security.SecurityConfig;
-import java.time.Duration;
 import java.util.List;
 
 /** The configuration keys of a gateway. */
@@ -14,11 +12,6 @@ public final class GatewaySettings {
           CommonSettings.SECURITY_DIRECTORY.key(),
           "DIR",
           "Directory from 'certificate create --gateway'. Turns on TLS and credentials.");
-  private static final Setting ROUND_INTERVAL =
-      new Setting(
-          "round-interval",
-          "DURATION",
-          "Time between polls of the sockets under load. Default: 0ms");
 
   private GatewaySettings() {}
 
@@ -44,7 +37,7 @@ public final class GatewaySettings {
             ListenerSettings.KAFKA_ALLOW_ANY_PARTITION,
             ListenerSettings.MAX_PAYLOAD,
             ListenerSettings.CLIENT_THREADS,
-            ROUND_INTERVAL),
+            ListenerSettings.ROUND_INTERVAL),
         "CHAINLOG_GATEWAY_");
   }
 
@@ -62,9 +55,6 @@ public final class GatewaySettings {
         security,
         listeners.readMaxPayloadBytes(),
         listeners.readClientThreadCount().orElseGet(GatewayConfig::getDefaultClientThreadCount),
-        settings
-            .findValue(
-                ROUND_INTERVAL, text -> NodeConfig.checkRoundInterval(Units.parseDuration(text)))
-            .orElse(Duration.ZERO));
+        listeners.readRoundInterval());
   }
 }

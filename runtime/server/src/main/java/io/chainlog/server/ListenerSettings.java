@@ -6,6 +6,7 @@ import io.chainlog.protocol.EntryFormat;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.security.SecurityConfig;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,12 @@ record ListenerSettings(Settings settings, SecurityConfig security) {
           "",
           "Accept a keyed Kafka record in a partition other than its key's.");
 
+  static final Setting ROUND_INTERVAL =
+      new Setting(
+          "round-interval",
+          "DURATION",
+          "Time between polls of the client sockets under load; 0ms turns rounds off. Default: 2ms");
+
   List<String> readControllerAddresses() {
     return settings.getValue(
         CONTROLLERS, Settings.createListParser(text -> HostPort.parseAddress(text).toString()));
@@ -82,6 +89,12 @@ record ListenerSettings(Settings settings, SecurityConfig security) {
                     settings.isEnabled(KAFKA_ALLOW_NON_IDEMPOTENT),
                     settings.isEnabled(KAFKA_ALLOW_ANY_PARTITION)))
         .orElse(null);
+  }
+
+  Duration readRoundInterval() {
+    return settings
+        .findValue(ROUND_INTERVAL, text -> NodeConfig.checkRoundInterval(Units.parseDuration(text)))
+        .orElse(NodeConfig.DEFAULT_ROUND_INTERVAL);
   }
 
   int readMaxPayloadBytes() {

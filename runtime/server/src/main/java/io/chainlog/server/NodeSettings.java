@@ -37,11 +37,6 @@ public final class NodeSettings {
           "oversubscribed",
           "",
           "Save CPU and disk bandwidth at the cost of latency, if nodes outnumber processors.");
-  private static final Setting ROUND_INTERVAL =
-      new Setting(
-          "round-interval",
-          "DURATION",
-          "Time between polls of the client sockets under load; 0ms turns rounds off. Default: 2ms");
 
   private static final Setting COPY_DEADLINE =
       new Setting(
@@ -80,7 +75,7 @@ public final class NodeSettings {
             OVERSUBSCRIBED,
             LIVENESS_CONNECTIONS,
             COPY_DEADLINE,
-            ROUND_INTERVAL),
+            ListenerSettings.ROUND_INTERVAL),
         "CHAINLOG_NODE_");
   }
 
@@ -105,10 +100,7 @@ public final class NodeSettings {
             .findValue(
                 COPY_DEADLINE, text -> NodeConfig.checkCopyDeadline(Units.parseDuration(text)))
             .orElse(NodeEnvironment.DEFAULT_COPY_DEADLINE),
-        settings
-            .findValue(
-                ROUND_INTERVAL, text -> NodeConfig.checkRoundInterval(Units.parseDuration(text)))
-            .orElse(NodeConfig.DEFAULT_ROUND_INTERVAL),
+        listeners.readRoundInterval(),
         settings
             .findValue(
                 FAILURE_TIMEOUT, text -> NodeConfig.checkFailureTimeout(Units.parseDuration(text)))

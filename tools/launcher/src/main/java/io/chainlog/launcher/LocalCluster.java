@@ -335,6 +335,11 @@ public final class LocalCluster implements AutoCloseable {
         settings.putIfAbsent(key, nodeSettings.get(key));
       }
     }
+    // The default assumes a machine of its own, and each idle loop multiplies the wake-ups.
+    int threadCount =
+        Math.ceilDiv(
+            Runtime.getRuntime().availableProcessors(), 2 * (nodes.size() + gateways.size()));
+    settings.putIfAbsent("client-threads", Integer.toString(Math.min(threadCount, 8)));
     for (LocalProcess gateway : gateways) {
       if (options.servesKafka()) {
         settings.put("kafka-address", getKafkaAddress(gateway));

@@ -126,7 +126,7 @@ final class WarmUpCluster implements AutoCloseable {
             gatewaySecurity,
             NodeConfig.DEFAULT_MAX_PAYLOAD_BYTES,
             /* clientThreadCount= */ 1,
-            /* roundInterval= */ Duration.ZERO);
+            NodeConfig.DEFAULT_ROUND_INTERVAL);
     gateway = GatewayServer.startServer(config, NodeInstrumentation.NONE);
     return config.clientAddress().advertised().toString();
   }
