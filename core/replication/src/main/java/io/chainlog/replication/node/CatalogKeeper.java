@@ -47,12 +47,13 @@ final class CatalogKeeper {
 
   /**
    * Controllers of an earlier release drop what a later version has added when they adopt a
-   * catalog.
+   * catalog. A former leader's late update is older than the table, and shows no such loss.
    */
   @Nullable String describeDowngrade(TableUpdate update) {
     Catalog next = update.catalog();
     return next == null
             || stored == null
+            || update.version() <= tableVersion
             || next.getClusterVersion() >= stored.catalog().getClusterVersion()
         ? null
         : "this node has cluster version %d, but the controllers are at version %d; restore them with a release that supports version %1$d"

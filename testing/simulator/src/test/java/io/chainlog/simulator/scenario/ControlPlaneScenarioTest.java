@@ -7,14 +7,18 @@ import io.chainlog.client.ClientOptions;
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.RareState;
+import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.workload.ClientMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +29,30 @@ import org.junit.jupiter.api.RepeatedTest;
 /** Wrong clocks, lost controllers and deleted topics, with real replicas. */
 class ControlPlaneScenarioTest extends Scenario {
   private static final long STEP_MS = 3 * Operator.LONG_RETENTION_MS;
+
+  @RepeatedTest(SEED_COUNT)
+  void ignoresCatalogOfFormerLeaderThatArrivesAfterTheFinalization() {
+    cluster = new SimulatedCluster(loop, ClusterShape.createSingleLogShape(3));
+    cluster.getVersions().setInitialVersion(ClusterVersion.OLDEST);
+    startCluster();
+    String formerLeader = cluster.getConsensus().getLeader().getName();
+    network.delayMessages(
+        (from, to, _) -> from.equals(formerLeader) && to.equals(nodeA.getName()),
+        EventLoop.convertMillis(5_000));
+    operator.sendRequest(
+        new AdminRequest.SetRetention(Operator.TOPIC, 0, Operator.LONG_RETENTION_MS, false));
+    runFor(200);
+    cluster.getConsensus().electOtherLeader();
+    runFor(2_000);
+
+    operator.sendRequest(new AdminRequest.FinalizeUpgrade(false));
+    runFor(1_000);
+    assertThat(nodeA.getProcess().getCore().getTable().getClusterVersion())
+        .isEqualTo(ClusterVersion.LATEST);
+    runFor(5_000);
+
+    assertThat(nodeA.isRunning()).isTrue();
+  }
 
   @RepeatedTest(SEED_COUNT)
   void trimsNothingAndKeepsTimestampsWhileOneClockIsWrong() {
