@@ -52,7 +52,7 @@ public final class RequestRefuser {
         findRefusalRoute(code));
   }
 
-  private boolean isRegisterWrite(AppendView append) {
+  public boolean isRegisterWrite(AppendView append) {
     TopicDescriptor topic = table.findTopicOfLog(logId);
     return topic != null
         && topic.name().equals(TopicNames.CHECKPOINTS)

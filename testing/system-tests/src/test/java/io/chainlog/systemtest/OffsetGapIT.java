@@ -13,6 +13,7 @@ import io.chainlog.client.ReadPosition;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
+import io.chainlog.client.checkpoint.CheckpointCopier;
 import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.admin.LogStatus;
@@ -94,6 +95,26 @@ final class OffsetGapIT {
   }
 
   @Test
+  void continuesAboveTheFirstRestoreInASecondRestoreOfOneBackup() throws Exception {
+    appendValues("kept");
+    createBackup();
+    restoreCluster();
+    long lostOffset = client.appendAndWait(LOG, 1, "lost".getBytes(UTF_8)).getOffsetOrThrow();
+
+    restoreCluster();
+
+    appendValues("first", "second", "third");
+    assertThat(client.getOffsetRange(LOG).join().latestOffset() - 3).isGreaterThan(lostOffset);
+    assertThat(readWithKcat(0)).isEqualTo("kept first second third ");
+    assertThat(readNatively(StartPosition.atOffset(0), true))
+        .containsExactly("kept", "first", "second", "third");
+    cli.runCommand("topic create later --logs 1 --chain-length 1 --min-chain-length 1")
+        .assertSuccess();
+    assertThat(client.getOffsetRange(new LogName("later", 0)).join().startOffset())
+        .isGreaterThan(lostOffset);
+  }
+
+  @Test
   void deliversEveryEntryOfARecreatedTopic() throws IOException {
     appendValues("old-1", "old-2");
     ReadPosition oldPosition = client.findPosition(LOG, 2).join();
@@ -132,11 +153,16 @@ final class OffsetGapIT {
     var _ = acceptLostEnd(valueLog);
     var _ = acceptLostEnd(new LogName("checkpoints", 0));
 
+    // A compaction that has started before the loss goes on after it.
+    var compaction = new CheckpointCopier(client, valueLog).copyCurrentValues(0, 2);
+    Clusters.createWait("the end of the compaction").until(compaction::isDone);
+
     for (String name : List.of("rewound", "created")) {
       assertThatThrownBy(() -> new CheckpointStore(client).loadOffset(name, LOG).join())
           .hasMessageContaining("needs a reset");
     }
     assertThat(cli.runCommand("checkpoint list").output()).containsPattern("rewound .* LOST");
+    assertThatThrownBy(compaction::join).hasMessageContaining("in an accepted loss");
 
     assertThat(cluster.getAdminClient().fetchStatus().warnings())
         .anyMatch(warning -> warning.endsWith("--log 1 --before " + RESUME_OFFSET));
@@ -153,6 +179,11 @@ final class OffsetGapIT {
         .containsPattern("rewound +default/0 +1 .* OK")
         .containsPattern("created +default/0 +2 .* OK")
         .containsPattern("forgotten .* LOST");
+    assertThat(
+            new CheckpointCopier(client, valueLog)
+                .copyCurrentValues(RESUME_OFFSET, client.getLatestOffset(valueLog).join())
+                .join())
+        .isEqualTo(2);
   }
 
   private ChainlogClient connectClient() {
@@ -181,6 +212,20 @@ final class OffsetGapIT {
     Clusters.createWait("the wait for an operator")
         .ignoreExceptionsInstanceOf(ChainlogException.class)
         .until(() -> findLog(log).resolution().contains("accept-data-loss"));
+  }
+
+  private void restoreCluster() throws IOException {
+    client.close();
+    cluster.killCluster();
+    Clusters.rollBackDisk(node, directory.resolve("backup"));
+    cluster.getControllers().forEach(LocalProcess::deleteData);
+    cluster.getProcesses().forEach(LocalProcess::startProcess);
+    Clusters.createWait("the adoption")
+        .untilAsserted(
+            () ->
+                cli.runCommand("controller adopt-node-state --from-backup --yes").assertSuccess());
+    Clusters.fetchWholeChain(cluster);
+    client = connectClient();
   }
 
   /** Returns the effects, and lets the logs that have lost nothing resume. */

@@ -90,17 +90,31 @@ public final class CheckpointCopier {
               // A reset after a data loss may have continued the block of a tombstone.
               if (RegisterDeletion.isTombstone(value)
                   && (highestId == value.getRequestId() || RegisterDeletion.isEndId(highestId))) {
-                return topic
-                    .finishDeletion(log, value.getClientId(), highestId)
-                    .thenApply(unused -> false);
+                return finishDeletion(value.getClientId(), highestId).thenApply(unused -> false);
               }
               if (highestId > value.getRequestId() || RegisterDeletion.isTombstone(value)) {
                 return CompletableFuture.completedFuture(false);
               }
               byte[] copy = value.copyEncodedEntry();
               EntryFormat.setRequestId(copy, 0, value.getRequestId() + 1);
-              return CheckpointTopic.detectConflict(
-                  client.appendGroup(log, value.getRequestId(), copy));
+              return appendAfter(value.getRequestId(), copy);
             });
+  }
+
+  private CompletableFuture<?> finishDeletion(String clientId, long highestId) {
+    long endId = RegisterDeletion.findEndId(highestId);
+    CompletableFuture<?> valueDeletion =
+        highestId == endId
+            ? CompletableFuture.allOf()
+            : appendAfter(highestId, RegisterDeletion.encodeTombstone(log, clientId, endId));
+    return valueDeletion.thenCompose(unused -> topic.deleteRegistration(log, clientId, endId));
+  }
+
+  /**
+   * The condition marks the entry as a compaction's. The head fails it with {@code OFFSET_LOST} if
+   * an accepted loss after the entry with {@code requestId} may have held a later write.
+   */
+  private CompletableFuture<Boolean> appendAfter(long requestId, byte[] entry) {
+    return CheckpointTopic.detectConflict(client.appendGroup(log, requestId, requestId, entry));
   }
 }

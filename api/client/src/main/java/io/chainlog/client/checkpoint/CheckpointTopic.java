@@ -147,14 +147,17 @@ public final class CheckpointTopic {
   }
 
   /** Writes what follows the tombstone at {@code requestId}. Repeatable. */
-  CompletableFuture<?> finishDeletion(LogName log, String clientId, long requestId) {
+  private CompletableFuture<?> finishDeletion(LogName log, String clientId, long requestId) {
     long endId = RegisterDeletion.findEndId(requestId);
     return appendEndId(log, clientId, endId)
-        .thenCompose(
-            isWritten ->
-                log.equals(registryLog)
-                    ? CompletableFuture.completedFuture(isWritten)
-                    : appendEndId(registryLog, clientId, endId));
+        .thenCompose(unused -> deleteRegistration(log, clientId, endId));
+  }
+
+  /** The last step of a deletion in {@code valueLog}. Repeatable. */
+  CompletableFuture<Boolean> deleteRegistration(LogName valueLog, String clientId, long endId) {
+    return valueLog.equals(registryLog)
+        ? CompletableFuture.completedFuture(false)
+        : appendEndId(registryLog, clientId, endId);
   }
 
   /** Returns false if {@code append} lost the compare-and-set of its register. */

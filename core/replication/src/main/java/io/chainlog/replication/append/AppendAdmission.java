@@ -9,6 +9,7 @@ import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.ClientIdExpiry;
 import io.chainlog.replication.DroppedAppends.Stage;
+import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.RequestRefuser;
 import io.chainlog.replication.quota.QuotaEnforcer;
 import io.chainlog.storage.LogStore;
@@ -30,6 +31,7 @@ final class AppendAdmission {
   }
 
   private final LogStore log;
+  private final LogBounds bounds;
   private final RequestRefuser refuser;
   private final AppendSequencer sequencer;
   private final ClientIdExpiry expiry;
@@ -37,6 +39,7 @@ final class AppendAdmission {
 
   AppendAdmission(AppendServices services, AppendSequencer sequencer) {
     this.log = services.log();
+    this.bounds = services.bounds();
     this.refuser = services.refuser();
     this.expiry = new ClientIdExpiry(log, services.clock());
     this.sequencer = sequencer;
@@ -122,6 +125,19 @@ final class AppendAdmission {
       return refuseAppend(
           connection, append, ErrorCode.PREDECESSOR_MISSING, "an earlier append was not admitted");
     }
+    if (mayCopyOutdatedCheckpoint(append)) {
+      if (predecessorLookup == null || predecessorLookup instanceof AppendLookup.Undetermined) {
+        return Outcome.NEEDS_PREDECESSOR_LOOKUP;
+      }
+      if (!(predecessorLookup instanceof AppendLookup.Found source
+          && source.offset() >= bounds.getResumeOffset())) {
+        return refuseAppend(
+            connection,
+            append,
+            ErrorCode.OFFSET_LOST,
+            "the copied checkpoint may have been replaced in an accepted loss");
+      }
+    }
     long previousId = append.getPreviousRequestId();
     if (previousId != Request.NO_REQUEST_ID
         && uncommitted.findOffset(append, previousId) == UncommittedEntries.NOT_FOUND
@@ -154,6 +170,19 @@ final class AppendAdmission {
     }
     sequencer.addAppend(connection, append);
     return Outcome.FINISHED;
+  }
+
+  /**
+   * A conditional write of a checkpoint is a compaction's copy of its predecessor. If it was in
+   * flight across a gap without request ids, it would make an outdated value look current.
+   */
+  private boolean mayCopyOutdatedCheckpoint(AppendView append) {
+    return append.isConditional()
+        && append.getPreviousRequestId() != Request.NO_REQUEST_ID
+        && refuser.isRegisterWrite(append)
+        && bounds.getResumeOffset() > bounds.getFirstOffset()
+        && sequencer.getEntries().findOffset(append, append.getPreviousRequestId())
+            == UncommittedEntries.NOT_FOUND;
   }
 
   /**
