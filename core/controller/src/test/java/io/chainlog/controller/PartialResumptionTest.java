@@ -10,7 +10,10 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,7 +30,8 @@ class PartialResumptionTest {
       cluster.nodes.stream().filter(node -> !List.of(head, middle, tail).contains(node)).toList();
   private final byte[] backup = cluster.core.createSnapshot();
 
-  private final CatalogRecord.Stored backupCatalog = head.catalog;
+  private final Map<ModelNode, CatalogRecord.Stored> backupCatalogs =
+      cluster.nodes.stream().collect(Collectors.toMap(node -> node, node -> node.catalog));
 
   private void cutPower(List<ModelNode> deadNodes) {
     restartFromSnapshot(cluster.core.createSnapshot(), deadNodes);
@@ -280,7 +284,7 @@ class PartialResumptionTest {
   private void rollBackWithMembers(List<ModelNode> members, ModelNode deadNode) {
     for (ModelNode member : members) {
       member.replicas.get(0).position = new LogPosition(1, 1000);
-      member.catalog = backupCatalog;
+      member.catalog = backupCatalogs.get(member);
     }
     cluster.nodes.forEach(node -> node.paused = false);
     restartFromSnapshot(backup, List.of(deadNode));
@@ -308,6 +312,22 @@ class PartialResumptionTest {
     rollBackWithMembers(List.of(middle, tail), cluster.getMember(2));
 
     assertThat(cluster.getStatus().halt()).contains("whose decisions the leader lacks");
+  }
+
+  /**
+   * The running disks equal those of {@link #resumesWithoutNodesOutsideChainThatDieInPowerLoss}.
+   */
+  @Test
+  @ExpectedFailure(bug = "snapshot-and-dead-recruit", message = "log without its last member")
+  void noticesRollbackOfAllRunningNodes() {
+    head.killProcess();
+    cluster.waitUntil(10_000, () -> !cluster.getMemberIds().contains(head.id));
+    cluster.waitUntilWhole(10_000);
+    cluster.getSpare().catalog = backupCatalogs.get(cluster.getSpare());
+
+    rollBackWithMembers(List.of(middle, tail), cluster.getMember(2));
+
+    assertThat(cluster.getStatus().whole()).as("log without its last member").isFalse();
   }
 
   /** A standby joins without a further catalog, so no other disk need show its epoch. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,18 @@ class TablePropagationTest {
 
     head.cutOffFromController = false;
     assertThat(cluster.sendAdmin(create)).isInstanceOf(AdminResponse.Result.class);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "deleted-name", message = "creation beside a dead node")
+  void reusesNameWhileANodeIsDead() {
+    cluster.getMember(2).killProcess();
+    cluster.sendAdmin(new AdminRequest.DeleteTopic(ModelCluster.TOPIC, false));
+    cluster.runFor(60_000);
+
+    assertThat(cluster.sendAdmin(new AdminRequest.CreateTopic(ModelCluster.TOPIC, 1, 2, 2, 0, 0)))
+        .as("creation beside a dead node")
+        .isInstanceOf(AdminResponse.Result.class);
   }
 
   @Test

@@ -18,10 +18,12 @@ import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.fault.RecordDamage;
+import io.chainlog.simulator.invariant.PromiseViolationError;
 import io.chainlog.simulator.invariant.RequestKey;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.Payloads;
 import io.chainlog.storage.memory.MemoryDirectory;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -65,6 +67,37 @@ class OffsetReuseScenarioTest extends Scenario {
     operator.sendRequest(new AdminRequest.ResumeLog(Operator.TOPIC, 0, false));
 
     assertThat(appendEntry(createRequestId())).isEqualTo(3);
+  }
+
+  /** The former head's disk would be equal if the later chain had acknowledged its entry. */
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "K8", message = "second entry at an offset")
+  void keepsNoUnconfirmedEntryAtAnOffsetThatTheLostChainHasAssigned() {
+    startChain(3);
+    runFor(2_000);
+    dropRecordsFrom(nodeA);
+    sendAppend(nodeA, createRequestId());
+    waitUntilDurable(nodeA, 4);
+    isolateFromServers(nodeA);
+    waitForMembers(nodeB, nodeC);
+    assertThat(appendEntry(createRequestId())).isEqualTo(3);
+    runFor(1_000);
+    List.of(nodeB, nodeC).forEach(SimulatedNode::wipeDisk);
+    log.recordLostEnd(3);
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+    network.healNetwork();
+    runFor(3_000);
+
+    String violation = "";
+    try {
+      acceptLostEnd();
+      appendEntries(1);
+    } catch (PromiseViolationError error) {
+      assertThat(error).hasMessageContaining("offset=3").hasMessageContaining("reuses the offset");
+      violation = error.getMessage();
+    }
+
+    assertThat(violation).as("second entry at an offset").isEmpty();
   }
 
   @RepeatedTest(SEED_COUNT)
