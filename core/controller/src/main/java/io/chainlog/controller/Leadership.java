@@ -466,6 +466,7 @@ final class Leadership {
       if (!guard.isHalted()) {
         submitIfIdle(viewPropagation().planChanges(), nowMs);
         submitIfIdle(MinSitesRules.planDefaults(state), nowMs);
+        submitIfIdle(RetentionRules.planResumptions(state), nowMs);
       }
       if (gateways != null) {
         submitIfIdle(gateways.planChanges(nowMs), nowMs);

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wrong wall clocks, and gaps in the cluster time. */
 class ClusterTimeTest {
+  private static final long HOUR_MS = TimeUnit.HOURS.toMillis(1);
   private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
 
   @ParameterizedTest
@@ -69,6 +70,57 @@ class ClusterTimeTest {
         .contains("topic set-retention events");
     cluster.sendAdmin(limit);
     cluster.waitUntil(5000, () -> cluster.getMember(0).chains.get(0).trimOffset() == 1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"240, 2, 24", "240, 30, 30", "26, 1000, 26"})
+  void resumesAgeLimitAfterAsLongAsTheOutage(long limitHours, long outageHours, int expectedHours) {
+    ModelCluster cluster = startClusterWithAgeLimit(limitHours);
+    stopControllers(cluster, outageHours * HOUR_MS);
+
+    runForHours(cluster, expectedHours - 1);
+    assertThat(cluster.getMember(0).chains.get(0).trimOffset()).isZero();
+    assertThat(cluster.getStatus().warnings()).singleElement().asString().contains("until 2027-");
+
+    runForHours(cluster, 2);
+    assertThat(cluster.getMember(0).chains.get(0).trimOffset()).isEqualTo(1000);
+    assertThat(cluster.getStatus().warnings()).isEmpty();
+  }
+
+  @Test
+  void extendsSuspensionThatEndsDuringAFurtherOutage() {
+    ModelCluster cluster = startClusterWithAgeLimit(240);
+    stopControllers(cluster, 2 * HOUR_MS);
+
+    stopControllers(cluster, 25 * HOUR_MS);
+    runForHours(cluster, 1);
+
+    assertThat(cluster.listTopics().getFirst().hasActiveAgeLimit()).isFalse();
+    assertThat(cluster.getMember(0).chains.get(0).trimOffset()).isZero();
+  }
+
+  private static ModelCluster startClusterWithAgeLimit(long limitHours) {
+    var cluster = ModelCluster.startCluster(3, 1, 0);
+    cluster.sendAdmin(
+        new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, limitHours * HOUR_MS, false));
+    return cluster;
+  }
+
+  /** All entries are past their age limit afterwards. */
+  private static void stopControllers(ModelCluster cluster, long durationMs) {
+    byte[] snapshot = cluster.core.createSnapshot();
+    cluster.core.handleLeadershipLoss();
+    cluster.scheduler.skipTime(durationMs);
+    cluster.nodes.forEach(node -> node.replicas.get(0).retentionOffset = 1000);
+    cluster.replaceLeader(snapshot);
+    cluster.runFor(5000);
+  }
+
+  /** Passes the time in stops that are too short to suspend a limit. */
+  private static void runForHours(ModelCluster cluster, int hourCount) {
+    for (int index = 0; index < 2 * hourCount; index++) {
+      stopControllers(cluster, HOUR_MS / 2);
+    }
   }
 
   @Test

@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param logIds the cluster-wide id of each log, by log index
  * @param retentionBytes the size to which each log is trimmed, or 0 for no limit
  * @param retentionMs the age after which entries are trimmed, or 0 for no limit
- * @param ageLimitSuspended whether {@code retentionMs} is ignored until an operator sets it again
+ * @param ageLimitSuspended whether {@code retentionMs} is ignored at present
  * @param reservation null before cluster version 4, when a head may assign any offset
  * @param minSites the fewest sites that a running epoch spans; 0 until an operator or the default
  *     sets it
+ * @param ageLimitResumeTimeMs the cluster time at which a suspension ends, or 0 if only an operator
+ *     ends it
  */
 public record TopicDescriptor(
     String name,
@@ -31,7 +33,8 @@ public record TopicDescriptor(
     @JsonProperty(defaultValue = "\"CRC32C\"") KeyHashType keyHash,
     @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable OffsetReservation reservation,
     @SinceVersion(ClusterVersion.RELEASE_1_2) int minSites,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) ArchiveSettings archive) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) ArchiveSettings archive,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) long ageLimitResumeTimeMs) {
   @JsonCreator
   public TopicDescriptor {}
 
@@ -55,7 +58,8 @@ public record TopicDescriptor(
         KeyHashType.DEFAULT,
         null,
         0,
-        ArchiveSettings.NONE);
+        ArchiveSettings.NONE,
+        0);
   }
 
   /** Returns an id below 2^53, which JSON parsers that use doubles read exactly. */
@@ -76,7 +80,8 @@ public record TopicDescriptor(
         keyHash,
         reservation,
         minSites,
-        archive);
+        archive,
+        ageLimitResumeTimeMs);
   }
 
   public TopicDescriptor withArchive(ArchiveSettings value) {
@@ -92,7 +97,8 @@ public record TopicDescriptor(
         keyHash,
         reservation,
         minSites,
-        value);
+        value,
+        ageLimitResumeTimeMs);
   }
 
   public TopicDescriptor withChainLength(int length, int minLength) {
@@ -108,7 +114,8 @@ public record TopicDescriptor(
         keyHash,
         reservation,
         minSites,
-        archive);
+        archive,
+        ageLimitResumeTimeMs);
   }
 
   public TopicDescriptor withMinSites(int value) {
@@ -124,7 +131,8 @@ public record TopicDescriptor(
         keyHash,
         reservation,
         value,
-        archive);
+        archive,
+        ageLimitResumeTimeMs);
   }
 
   public TopicDescriptor withKeyHash(KeyHashType value) {
@@ -140,7 +148,8 @@ public record TopicDescriptor(
         value,
         reservation,
         minSites,
-        archive);
+        archive,
+        ageLimitResumeTimeMs);
   }
 
   public TopicDescriptor withRetention(long bytes, long ageMs) {
@@ -156,7 +165,8 @@ public record TopicDescriptor(
         keyHash,
         reservation,
         minSites,
-        archive);
+        archive,
+        0);
   }
 
   public TopicDescriptor withReservation(@Nullable OffsetReservation value) {
@@ -172,7 +182,8 @@ public record TopicDescriptor(
         keyHash,
         value,
         minSites,
-        archive);
+        archive,
+        ageLimitResumeTimeMs);
   }
 
   /** Returns the offset at which each log starts, above those of deleted topics of this name. */
@@ -184,7 +195,7 @@ public record TopicDescriptor(
     return retentionMs > 0 && !ageLimitSuspended;
   }
 
-  public TopicDescriptor suspendAgeLimit() {
+  public TopicDescriptor suspendAgeLimit(long resumeTimeMs) {
     return new TopicDescriptor(
         name,
         topicId,
@@ -197,6 +208,7 @@ public record TopicDescriptor(
         keyHash,
         reservation,
         minSites,
-        archive);
+        archive,
+        resumeTimeMs);
   }
 }

@@ -70,6 +70,7 @@ final class StateVerifier {
   static List<Change> planSuspensions(ClusterState state, UnverifiedState remaining, long timeMs) {
     UnverifiedState previous = state.getSettings().restore().unverified();
     return RetentionRules.suspendAgeLimits(
+        state,
         state.getTopics().stream()
             .filter(
                 topic ->
@@ -77,7 +78,8 @@ final class StateVerifier {
                         .anyMatch(
                             logId -> previous.containsLog(logId) && !remaining.containsLog(logId)))
             .toList(),
-        timeMs - previous.stopTimeMs());
+        previous.stopTimeMs(),
+        timeMs);
   }
 
   private boolean isVerified(LogRecord log) {

@@ -61,7 +61,7 @@ public final class TopicOperations {
                   request.topic(), state.createCatalog(), reservationStep));
     }
     if (existing != null && existing.ageLimitSuspended()) {
-      topic = topic.suspendAgeLimit();
+      topic = topic.suspendAgeLimit(existing.ageLimitResumeTimeMs());
     }
     if (existing != null && topic.withArchive(existing.archive()).equals(existing)) {
       return AdminOutcome.createResult(false, List.of(), List.of(formatTopic(topic)));

@@ -1,10 +1,13 @@
 package io.chainlog.controller.retention;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +16,8 @@ import java.util.concurrent.TimeUnit;
 public final class RetentionRules {
   private static final long MIN_GAP_MS = TimeUnit.SECONDS.toMillis(5);
   private static final long MAX_GAP_MS = TimeUnit.HOURS.toMillis(1);
+  private static final long MIN_SUSPENSION_MS = TimeUnit.DAYS.toMillis(1);
+  private static final long MINUTE_MS = TimeUnit.MINUTES.toMillis(1);
 
   private RetentionRules() {}
 
@@ -22,22 +27,55 @@ public final class RetentionRules {
    * them.
    */
   public static List<Change> planSuspensions(ClusterState state, long timeMs) {
-    long gapMs = timeMs - state.getRecordedTimeMs();
-    return gapMs < MIN_GAP_MS ? List.of() : suspendAgeLimits(state.getTopics(), gapMs);
+    long stopTimeMs = state.getRecordedTimeMs();
+    return timeMs - stopTimeMs < MIN_GAP_MS
+        ? List.of()
+        : suspendAgeLimits(state, state.getTopics(), stopTimeMs, timeMs);
   }
 
-  /** Returns the suspensions that a stop of {@code topics} for {@code gapMs} calls for. */
-  public static List<Change> suspendAgeLimits(List<TopicDescriptor> topics, long gapMs) {
-    return topics.stream()
-        .filter(TopicDescriptor::hasActiveAgeLimit)
-        .filter(topic -> gapMs >= Math.clamp(topic.retentionMs() / 2, MIN_GAP_MS, MAX_GAP_MS))
-        .<Change>map(topic -> new Change.PutTopic(topic.suspendAgeLimit()))
+  /**
+   * Returns the suspensions that a stop of {@code topics} until {@code timeMs} calls for. Each
+   * lasts as long as the stop, up to the age limit itself, and at least a day for an operator to
+   * act.
+   */
+  public static List<Change> suspendAgeLimits(
+      ClusterState state, List<TopicDescriptor> topics, long stopTimeMs, long timeMs) {
+    long gapMs = timeMs - stopTimeMs;
+    boolean endsSuspensions = state.getClusterVersion() >= ClusterVersion.RELEASE_1_2;
+    var changes = new ArrayList<Change>();
+    for (TopicDescriptor topic : topics) {
+      long durationMs = Math.max(MIN_SUSPENSION_MS, Math.min(gapMs, topic.retentionMs()));
+      // Whole minutes keep the plan equal, and so empty, once it has committed.
+      long resumeTimeMs = endsSuspensions ? (timeMs + durationMs) / MINUTE_MS * MINUTE_MS : 0;
+      boolean endsEarlier =
+          topic.ageLimitResumeTimeMs() > 0 && topic.ageLimitResumeTimeMs() < resumeTimeMs;
+      if ((topic.hasActiveAgeLimit() || endsEarlier)
+          && gapMs >= Math.clamp(topic.retentionMs() / 2, MIN_GAP_MS, MAX_GAP_MS)) {
+        changes.add(new Change.PutTopic(topic.suspendAgeLimit(resumeTimeMs)));
+      }
+    }
+    return changes;
+  }
+
+  /** The recorded time passes a further stop only after that has extended the suspension. */
+  public static List<Change> planResumptions(ClusterState state) {
+    return state.getTopics().stream()
+        .filter(topic -> topic.ageLimitResumeTimeMs() > 0)
+        .filter(topic -> topic.ageLimitResumeTimeMs() <= state.getRecordedTimeMs())
+        .<Change>map(
+            topic ->
+                new Change.PutTopic(
+                    topic.withRetention(topic.retentionBytes(), topic.retentionMs())))
         .toList();
   }
 
   public static String formatSuspension(TopicDescriptor topic) {
-    return "retention by age is suspended on topic %s, because the cluster was stopped or restored; to resume it, run: chainlog topic set-retention %s --retention-age %dms --yes"
-        .formatted(topic.name(), topic.name(), topic.retentionMs());
+    String end =
+        topic.ageLimitResumeTimeMs() == 0
+            ? ""
+            : " until " + Instant.ofEpochMilli(topic.ageLimitResumeTimeMs());
+    return "retention by age is suspended on topic %s%s, because the cluster was stopped or restored; to resume it, run: chainlog topic set-retention %s --retention-age %dms --yes"
+        .formatted(topic.name(), end, topic.name(), topic.retentionMs());
   }
 
   /**
