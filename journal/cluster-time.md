@@ -29,3 +29,5 @@ outage, or from all clocks stepping together.
 | Count only the time in which the cluster ran | Needs no operator, but goes on trimming the oldest entries of a backup, by a limit that may be outdated. |
 | Wait for a fixed time after a start | Loses the entries if nobody acts in time. |
 | Suspend the age limit after a gap, until it is set again | Chosen. The threshold is half the limit or an hour, so a restart needs no command. The size limit stays, so the disk stays protected. |
+| End that suspension after as long as the gap, between a day and the limit itself | Added in 1.2.0, because a topic without a size limit filled its disks after an hour's outage unless somebody acted. Readers get back the time that they lost, the disk needs room for that much more, and a restored backup expires only after a day of warnings. A further gap extends it. |
+| Leave the gap out of every entry's age | Not built. It needs no extra space, but the oldest entries of a restored backup would expire at once. |

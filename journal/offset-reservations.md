@@ -55,11 +55,28 @@ The catalog lists no chains, so any lost disk may have been a member. A gap for 
 the lost disks could have formed a chain, or if one restarted replica is all that has its last marker. A whole chain that still runs in its epoch needs none.
 Restored directories equal those after a power loss, so the operator says `--from-backup`.
 
+## A restore of a whole cluster
+
+A backup shows neither the topics that were created after it nor its own earlier restores; see [backup-offsets](bugs/backup-offsets.md). Only a clock or the operator can tell two restores apart.
+
+| Option | Assessment |
+| --- | --- |
+| The operator names the offset | Exact, but after a disaster nobody may know it. |
+| A random offset | Half of the second restores would continue below the first, where a Kafka consumer resets to the end. |
+| The backup's reservation plus the time since the backup | A restore of a newer backup could continue below an earlier restore of an older one. |
+| **1,000,000 offsets for each second since 2026, for every log and every later topic** | Chosen (`RestoreOffsets`). It needs no state, so it also fits an empty cluster. The catalog keeps it for later topics. |
+
+A batch counts at most 2^31 offsets, so that gap had 15,300 batches and 611 KB in January 2027 in the simulator, and gains as much each year. A copy fetched one gap batch at a time, and had
+not finished after 60 simulated seconds. It now takes a gap as one stripe, in under 1,000 fetches. Two restores also got nearly equal epochs and table versions, which now rise with the seconds too.
+
 ## Checkpoints
 
 A gap without request ids may have held a write to any register of its log. Every older value is therefore lost, and every absent one, or a group would reset to `latest`.
 The registry could tell a new register from a lost one, but usually it is lost in the same event. That state needs an end, or no new reader could ever start. Trimming
 to the gap's end is that end: older values stay lost, because their ids outlive the trim, and no new command or format was needed. Compaction waits until then, because its copies would make old values current.
+
+A compaction that was in flight across the loss still did that: its copy landed after the gap, and a load returned the outdated value. No check in the compactor can prevent it, because the append itself
+can wait through the loss. A mark in the entry would change stored values. A copy is therefore sent as a conditional group, which no other write of a checkpoint is, and the head refuses it if its predecessor is below the gap's end.
 
 ## What failed
 

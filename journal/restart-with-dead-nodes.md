@@ -20,7 +20,7 @@ None but the last was built, so the others have no measurements.
 | Wait for the catalog only if a chain cannot commit without the recruit | The same delay for every failover of a chain of two. |
 | Let the chain itself be the evidence | Chosen. |
 
-## The rule
+## The first rule
 
 The first epoch that commits in a lost history almost always contains a member of the last active one, because that member is its head. It has
 synced the epoch's marker. If all members in the table report an intact replica without a later epoch, no later epoch has committed. That needs no
@@ -37,15 +37,38 @@ crashed member in 4 or 5 ms, with equal values in all 20 runs with and without b
 
 A leader of release 1.1.0 follows neither rule, so the halt ends early only at cluster version 4.
 
+## The second rule: learners are the designated spares
+
+The first rule left `snapshot-and-dead-recruit`. A recruit could commit while only its own chain knew of it: for up to 1.5 s in a healthy cluster, and for ever while most nodes were down.
+A rollback of the controllers and of that chain's other members then lost it, although most nodes had kept their catalogs, which is all that release 1.1.0 assumed.
+
+| Option | Assessment |
+| --- | --- |
+| A list of idle spares for each log in the catalog | A dead idle node then stops the logs that list it: with five nodes and one log, every second dead spare. It also constrains the planners, and the list must change at some time, which needs the catalog anyway. |
+| Every recruit waits for a catalog, standbys too | No standby is awaited after a restart, but each failover needs two epochs and a write on every node. |
+| Larger quorums, so that a rollback of any two nodes is noticed | Below seven nodes, either no restart ends without every node, or no chain is repaired while two are down. |
+| **A node joins once half of the nodes have a catalog from after its listing as a learner, and a restart waits for the listed learners** | Chosen. It replaces the first rule, and adds no replicated state. |
+
+Let the rolled-back table be T, and let a lost epoch have the member S. Either S has been listed without a break since T, so the halt waits for S, and this holds for all members of
+that epoch, one of which has kept its marker. Or half of the nodes have synced a catalog after T, and one of them is among the most that run with their latest catalogs.
+
+A standby was listed long ago, so it joins in the failover's epoch as before. Any other recruit waits for one command and one sync on half of the nodes. The number of catalog writes is as before,
+because the write moved from after the join to before it. While most nodes are down, a chain gains no such member, and a dead standby stops its log after a restart until `log resume`.
+Neither cost was measured on real processes.
+
+The first version kept the interval of 5 ms a node between writes, and 30 failures among 1,000 model nodes then took over 3 s to repair. A short chain now waits only for the previous write.
+
 ## What no design can keep
 
-Take a chain of A, B and C, and a spare S. A dies, and S replaces it. Then the controllers, B and C return to a snapshot, and A starts while S stays down.
-Every running disk equals that after a power loss in which an idle S has died. One of three must be given up: the resumption in that power loss, the recruitment while no
-third party runs, or the entries in the first case. Release 1.1.0 gave up the first. Now the guarantees list the third as an assumption, and `controller restore` still waits for every node.
+Take a chain of A, B and C, and a node S without a role at the time of a snapshot. Later A dies and S replaces it, after any protocol whatever. Then every other server returns to the snapshot, and S stays down.
+Each running disk now equals that of a run in which the power failed at the time of the snapshot, and S died in it. The controllers must act equally in both runs.
+So one of three is given up: the resumption without a dead node that has no role, the recruitment of nodes that had no role, or the entries in the first run.
 
-A second reader noted that this case is inside the fault model, and that two safe designs exist. Keeping the wait and ending it with `log resume --all` needs an operator after every
-power loss. Designated spares in the catalog need none, unless such a spare is the dead node, but cost what the table above says. The case is a known issue, `snapshot-and-dead-recruit`,
-until designated spares have been built and measured. It has no test of its own.
+Release 1.1.0 gave up the first. A second reader took designated spares for a way to keep all three, and that was wrong: they only give S a role, and the argument applies to the first node outside the list.
+The third is given up only if at least half of the nodes are down or rolled back. `controller restore` still waits for every node.
+`PartialResumptionTest.noticesRollbackOfAllRunningNodes` is the expected failure.
+
+A topic's first members wait for no catalog, which would delay its first append. If only they know of the topic, a rollback while they are down lets its name be used again. The adoption keeps both topics.
 
 ## A log whose member is down
 
@@ -72,7 +95,3 @@ The history id that each halt draws names archive objects.
 - An adoption refused a returning node whose history the table had left, which is every node with evidence after an early end of the halt. It now accepts an unverified node unless its catalog deletes a resumed topic.
 - The halt's gap suspended age limits ([t13-1](bugs/t13-1.md)). A log that waited after the halt would have expired unread, so its own wait now counts.
 - Two of the first 300 random runs left two hosts whose clocks disagreed, for which a restarted head waits. The check keeps three.
-
-## Not changed
-
-A suspended age limit still needs an operator. Ending it by itself would delete the entries of a backup that was restored in place, which looks like an outage; see [cluster time](cluster-time.md).

@@ -8,6 +8,7 @@ Offsets are no longer used again; see [offset-reservations](../offset-reservatio
   chain is lost, the survivor's disk is equal in both. P1 requires the entry in the first run, and P3 forbids it in the second. The log keeps it, because
   giving it up destroys what may be the last copy of an acknowledged entry, and the preview names the offsets. The controllers could narrow this by
   recording the offset of each epoch's marker, but not close it: a chain can commit before its first report.
+  `OffsetReuseScenarioTest.keepsNoUnconfirmedEntryAtAnOffsetThatTheLostChainHasAssigned` is the second run, as an expected failure.
 
 ## Up to release 1.1.0
 

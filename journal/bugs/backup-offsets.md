@@ -1,10 +1,14 @@
-# backup-offsets (open): a restore of a whole cluster can assign offsets again
+# backup-offsets: a restore of a whole cluster assigned offsets again (one case open)
 
 - **Found by:** a model tester, on real processes.
-- **Symptom:** After `adopt-node-state --from-backup`, (a) a topic that was created after the backup starts at 0 when it is created again, (b) a name that the
-  backup has as deleted starts at the same offset as in the lost history, and (c) a second restore of one backup resumes at the same offset as the first.
-- **Cause:** The skip is computed from the backup alone, and only for its live topics.
-- **Untried fix:** A cluster-wide least offset, which such an adoption raises and every new topic starts above, ends (a) and (b). For (c) the value must differ
-  between two restores, so it needs the cluster time or the operator. The time since 2026 at 1,000 offsets a millisecond stays below 2^53 for 280 years, but is
-  15,000 gap batches a year, and the first history's own gaps can pass it. A restore from the archive needs the same value.
-- **Test:** `RestoreTest.startsTopicThatABackupLacksAboveItsUnknownOffsets` is expected to fail, for (a).
+- **Symptom:** After `adopt-node-state --from-backup`, (a) a topic that was created after the backup started at 0 when it was created again, (b) a name that the
+  backup has as deleted started at the same offset as in the lost history, and (c) a second restore of one backup resumed at the same offset as the first.
+- **Cause:** The skip was computed from the backup alone, and only for its live topics.
+- **Fix:** One offset for the whole cluster, which rises with the time; see [offset-reservations](../offset-reservations.md#a-restore-of-a-whole-cluster).
+- **Test:** `BackupOffsetsTest`, `OffsetReuseScenarioTest.leavesAGapInEachAdoptionOfABackup` and `OffsetGapIT.continuesAboveTheFirstRestoreInASecondRestoreOfOneBackup`.
+- **Cost:** 0.6 MB in each replica for each year since 2026, in a cluster that was restored.
+- **Remaining assumption:** The previous restore's history has not outrun the time. A gap of 10^9 offsets is ahead of it for 17 minutes, and an adoption's for 28 hours.
+  A second restore sees only the backup and the clock, and an operator can cause any number of gaps in between, so no function of those two is above every history.
+- **Open:** A restore without the option. Stop a cluster and copy its disks. In one run nothing else happens. In another it runs, acknowledges entries, and returns to the copy. Both start
+  on equal disks at an equal time. The first must leave no gap and the second must leave one, so no fix exists. New files do not help, because a moved cluster has them too.
+  The adoption's preview names the option if every node has restarted. `BackupOffsetsTest.assignsNoOffsetAgainAfterARestoreThatNobodyDeclares` is the expected failure.
