@@ -31,6 +31,7 @@ final class ReadRelay {
 
   private final GatewayContext context;
   private final NodeLinks nodes;
+  final LocalMembers localMembers;
   private final Map<ClientConnection, DeviceReads> readsByDevice = new HashMap<>();
   private final Set<RelayedRead> reads = new LinkedHashSet<>();
 
@@ -40,6 +41,7 @@ final class ReadRelay {
   ReadRelay(GatewayContext context, NodeLinks nodes) {
     this.context = context;
     this.nodes = nodes;
+    localMembers = new LocalMembers(context, nodes);
   }
 
   void startRead(ClientConnection device, Request.LogRequest request, LogChain chain) {
@@ -158,8 +160,16 @@ final class ReadRelay {
     }
   }
 
-  /** Reads go to a random follower, because the head is the busiest member. */
+  /**
+   * Entries come from this gateway's site if possible. Other reads go to a random follower, because
+   * the head is the busiest member.
+   */
   private boolean sendToMember(RelayedRead read) {
+    NodeLink local = read.readsEntries() ? localMembers.findMember(read.chain) : null;
+    if (local != null) {
+      read.sendAttempt(local);
+      return true;
+    }
     int memberCount = read.chain.getAddresses().size();
     int followerCount = Math.max(1, memberCount - 1);
     int firstFollower = context.environment.random().nextInt(followerCount);

@@ -137,6 +137,11 @@ final class RelayedRead implements Consumer<Response> {
       relayEntries(entries);
       return;
     }
+    if (member != null
+        && response instanceof Response.Refused refusal
+        && refusal.code().isRetryable()) {
+      relay.localMembers.recordRefusal(member);
+    }
     relay.removeRead(this);
     device.sendResponse(createAnswer(response));
     chain.learnRoute(response);

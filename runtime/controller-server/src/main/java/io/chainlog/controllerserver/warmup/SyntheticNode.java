@@ -74,7 +74,7 @@ public final class SyntheticNode {
         "",
         VersionRange.THIS_RELEASE,
         List.of(),
-        NodeUtilization.UNKNOWN);
+        new NodeUtilization(8, 800, 6400, 20));
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */
