@@ -37,7 +37,21 @@ The label travels beside the descriptor in a poll: a new process does not know t
 Site state is the leader's memory. Deriving the return from the nodes' uptimes needs no state, but after every leader change each site
 would look newly returned, and the repair of a single node would wait 5 minutes.
 
-Planned copies into a site are limited by count, not by a shared byte rate, which would need a new order to the nodes.
+Planned copies into a site were first limited by count, which treated 2 TB like 300 MB. They are now limited by the bytes under way. A shared byte rate would need a new order
+to the nodes and a figure for the link. Pacing already yields to congestion, down to a rate that is proportional to a copy's size, so the bytes bound what does not yield.
+Counting only the bytes that remain let a third copy start as two neared their end; whole sizes are counted.
+
+A pause of a site's only member during an outage recruited a spare, which then kept the position of the absent site. Not recruiting would stall the log for the
+whole pause, and delaying the copy would leave one complete replica for longer. So the spare joins and copies, and leaves when the member is back: in the model it
+copies under 5% of the log instead of all of it.
+
+`site declare-lost` in a halt first answered that no node is in the site. The catalog had no labels, so restored controllers did not know those of dead nodes.
+
+## Readers
+
+Routes carry no sites, and each of their five encodings would have needed an option. A server names its site in `Welcome` instead, and a reader with a site connects in the
+background to the members that it does not know yet. Kafka consumers get the protocol's preferred read replica, but only after finalization: a follower of 1.1.0 refuses
+the fetch, and the consumer would alternate between it and the leader. A gateway relays refusals to the device, so it avoids a local member for 3 s after one.
 
 `controller add` exists because a running group of five could not otherwise become nine. Its first version timed out in 15 of 15 runs on a group with a leader, and its test had
 passed only because it started the new controllers before the first election. The wrong guess was the member change itself, since `controller replace` worked. Ratis's log showed the cause:

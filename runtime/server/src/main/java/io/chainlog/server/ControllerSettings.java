@@ -27,7 +27,7 @@ public final class ControllerSettings {
       new Setting(
           "no-standbys",
           "",
-          "Keep no standby replicas on idle nodes. A member's loss then needs a copy.");
+          "Keep no standby replicas. A member's loss then needs a copy.");
 
   private ControllerSettings() {}
 

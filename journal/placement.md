@@ -1,0 +1,51 @@
+# Placement by load and capacity
+
+## Problem
+
+The planners counted replicas and heads. A new node got 0 of 36 busy replicas from `cluster rebalance`, because the empty topics came first and evened
+the counts. At full size the busiest log's head saturated a 4-core machine and stayed for 28 s. Only a node without any role became a standby, so with
+1,024 logs on 150 nodes there were none.
+
+## What a node's load is
+
+| Option | Verdict |
+| --- | --- |
+| Balance the measured CPU | Not built. The measurement follows each move with a delay, includes the compiler and neighbours, and says nothing about which log causes it. Nodes that share a machine all report the same noise. |
+| A capacity in appends/s for each node | Not built: a constant of one machine, or a setting that nobody maintains. |
+| **Work per core, from the logs' rates; the measured utilization as a veto and a trigger** | The effect of a move is known before it is made, so each rule lowers a potential and the moves end. |
+
+The utilization is the machine's, from `/proc/stat` for the processors in the affinity mask. In the full-size run the JVM had 0.9 of the 2.9 busy cores, and the host
+stole 0.3 more, so the process's own time would have shown an idle node. The JDK's `getCpuLoad` ignores both steal time and `taskset`.
+
+The weights (a head is three followers; 4 KiB cost as much as an append) are guesses from the simulator's cost model. They were not fitted.
+
+## Heads
+
+The issue asked for a move when the backlog grows. The trigger is saturation instead, because a backlog does not say whether another node would do better.
+The test is relative: more processor time available for the same work. Equal nodes never pass it, so a log that overloads every member does not circulate.
+The kernel's work for a head's sockets looks like a neighbour's and follows the head, which is why a second such move waits 10 minutes.
+
+Not covered: a head that falls behind below 85%, as the one at 82% in [full-load.md](full-load.md) did. That is left to failure detection.
+
+## Replicas
+
+`Imbalance` sums the squares of work per core, bytes per disk and member count. Head work is left out: with it, a new node, which has no heads yet, would get
+about 1.6 times its share of replicas (arithmetic).
+
+- A dead band instead of a penalty per move was rejected on paper: it is no potential, so repeated rebalances need not end.
+- Bytes in proportion to the disk gave a node with 2.5 GB nothing beside nodes with 1 PB, though one replica fitted. Disks above four times the mean bytes now count as equal.
+- Automatic moves to a former holder use the same measure. With counts alone they would undo a rebalance, whose source holds its copy for another minute.
+
+## Standbys on shared nodes
+
+A standby takes only what is spare, and the thresholds for taking and leaving are far apart, because each return copies the whole log.
+Sunmere's peak is 2.7 times its mean, so a node at 35% by night is saturated by day. It would copy and delete standbys daily, hence the day without one.
+That memory is the leader's, so a leader change can repeat one such cycle.
+
+What failed first, in `SharedStandbyTest`: a restarted node had no role, so it counted as the reserved spare, and its 8 logs were copied elsewhere (8 GiB; now 0).
+Learners also counted as running copies, which would have blocked every drain onto a node with two standbys.
+
+A move suspends the log's standby, because the standby would otherwise fill the vacancy in place of the target. It is taken back afterwards without a full copy.
+
+**Not measured:** what shared standbys cost on real machines. By arithmetic it is a fourth replica: a fifth more work, and a third more disk.
+
