@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.Quota;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminCondition;
@@ -250,6 +251,20 @@ class RestoreTest {
 
     assertThat(cluster.getStatus().whole()).isTrue();
     assertThat(cluster.getChanges()).isEmpty();
+  }
+
+  @Test
+  void takesTheQuotasThatTheNodesKnow() {
+    cluster.sendAdmin(new AdminRequest.SetQuota(Quota.Subject.CLIENT_ID, "truck-*", 5000));
+    cluster.runFor(500);
+    cluster.nodes.forEach(ModelNode::startProcess);
+    restoreControllers(oldSnapshot);
+    assertThat(cluster.getStatus().quotas()).isEmpty();
+
+    cluster.sendAdmin(ADOPT);
+
+    assertThat(cluster.getStatus().quotas())
+        .containsExactly(new Quota(Quota.Subject.CLIENT_ID, "truck-*", 5000));
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.cluster.Quota;
 import io.chainlog.cluster.VersionRange;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -53,6 +54,21 @@ class UpgradeTest {
     cluster.runFor(500);
     assertThat(cluster.getStatus().clusterVersion()).isEqualTo(RELEASE_1_2);
     assertThat(cluster.sendAdmin(FINALIZE)).isInstanceOf(AdminResponse.Result.class);
+  }
+
+  @Test
+  void takesAQuotaOnlyAfterFinalization() {
+    var request = new AdminRequest.SetQuota(Quota.Subject.TOPIC, "*", 5000);
+    assertThat(((AdminResponse.Failure) cluster.sendAdmin(request)).message())
+        .contains("chainlog cluster finalize-upgrade");
+
+    finalizeUpgrade();
+    cluster.sendAdmin(request);
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    cluster.runFor(500);
+
+    assertThat(cluster.getStatus().quotas())
+        .containsExactly(new Quota(Quota.Subject.TOPIC, "*", 5000));
   }
 
   @Test

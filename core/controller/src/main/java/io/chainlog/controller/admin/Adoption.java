@@ -8,7 +8,6 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.Poll;
-import io.chainlog.cluster.Quota;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
@@ -241,11 +240,9 @@ public final class Adoption {
               next.baseEpoch = knownEpoch + SKIPPED_NUMBER_COUNT;
               next.minLogId = minLogId;
             });
-    List<Quota> quotas =
-        knownVersion > state.getTableVersion() ? catalog.quotas() : settings.quotas();
     changes.add(
         new Change.PutSettings(
-            settings.withClusterId(clusterId).withRestore(restore).withQuotas(quotas)));
+            settings.withClusterId(clusterId).withRestore(restore).withQuotas(catalog.quotas())));
   }
 
   private void registerNodes() {
