@@ -1,0 +1,72 @@
+# Gateways: the protocol
+
+**Problem.** A parcel's events stay in order only if devices route by parcel, and then each device connects to every node. On the same 4-core machines at
+21,000 appends/s, a lost head cost 0.8 to 3.8 s with 12,000 devices, and 0.12 to 0.36 s with 8 senders: every device must learn the route, and resend.
+A truck with one event in 10 s sent 5.5 times its payload. [Forwarding through members](forwarded-appends.md) had failed, because it loaded the successor.
+
+**Result.** Diskless gateways outside the chains repeat the appends at a new head, so devices do nothing in a failover. [peak.md](peak.md) compares them with larger heads.
+
+## Rules
+
+| | Rule | Without it | Checked by |
+| --- | --- | --- | --- |
+| G1 | Only a head deduplicates and acknowledges. | P2 would depend on the gateway. | Every invariant, at the gateway's answers too |
+| G2 | The head keeps drop state for each stream and attempt. | A client's former connection resumes the stream of its new one, and an append passes a refused one. | `share-drop-state-of-forwarded-streams` |
+| G3 | Repeat from the oldest append, and nothing behind a relayed failure. | The same, at the next head | `repeat-behind-refusal` |
+| G4 | After an unanswered attempt, every failure is `OutcomeUnknown`. | A refused append is in the log. | `relay-unknown-as-refused` |
+| G5 | Send nothing after the connection or the topic generation has ended. | Log ids are reused. | `GatewayCoreTest`, `GatewayOrderScenarioTest` |
+| G6 | Credit is per log and link, with one window for sparse and one for bulk streams. | A stuck log or one bulk sender stops the others. | The same |
+| G7 | Without credit or a head, hold appends up to a bound, and answer pings. | A refusal shrinks the client's window, and silence causes a handshake. | The same |
+
+Each mutation fails one scenario test in all ten of its seeds.
+
+## Streams
+
+| Option | State at a head | Verdict |
+| --- | --- | --- |
+| A sender id in each queue and in the drop state | The streams with a drop | It changes every admission class. |
+| A virtual connection for each device | Every device of the fleet, and a close message to every node | Not built |
+| **A virtual connection for each device, log and client id, while it has unanswered appends** | The streams in flight | Admission is unchanged, and appends stay ordinary frames after a 18-byte `SelectStream`. |
+
+The gateway reuses stream indexes, so no message closes a stream. A failure that outlives its stream stays in the drop state of the device's connection at the gateway.
+500,000 client ids on 20,000 connections and 1,024 logs used fewer than 50 indexes on each of 150 links (`GatewayCoreTest`).
+
+## An append that has timed out
+
+P7 says that it commits before the client's later appends or never. Direct clients get that from `DeclareStream`, which ties an attempt to one head's term.
+A gateway breaks that tie on purpose: a paused one can forward an old attempt to any later head. I had expected to need one of the first three.
+
+| Option | Cost |
+| --- | --- |
+| A session number in the log | A format change. A number in the head's memory fails in the model. |
+| A confirmation from the device after each change of the head | One round trip to every device in every failover, which is what gateways should remove |
+| A deadline in each append | Clock offsets over two hops, and the device's clock in a promise |
+| **The client keeps resending the append, ahead of later ones** | None in the protocol: every delayed attempt becomes a duplicate. |
+
+Only the appends that a gateway may hold stay, up to the first one that was certainly refused, since nothing behind that one can commit.
+`drop-append-that-gateway-holds` is the mutation. A client of release 1.1.0 keeps its weaker promise.
+
+## Routes
+
+Released clients accept only a higher epoch, and a poll names nothing but its epoch. An epoch from the controllers would put them into every gateway failover, and one from
+the wall clock would make each lookup a move. So the epoch encodes the assignment: a move count, a seed, the primary and the spare. Any gateway can answer a poll with the next count.
+Rendezvous hashing of the seed spreads a gateway's devices over all others, and brings them back in two steps, so that each move finds an open connection.
+
+Probing every peer every 10 ms would cost 12,800 pings a second with 32 gateways of 4 threads. Instead a device's report of a late append starts the probe, and 70 ms of silence moves all of that gateway's devices.
+
+| Wrong guess | How it showed | Now |
+| --- | --- | --- |
+| A device always has its spare. | With 25 reconnects/s, a gateway's pause of 2 s cost a few devices 1.9 s. They had reconnected to it, and took its silence for a storm of handshakes. | A client opens its spare after 50 to 100 ms. |
+| A device that cannot connect may wait 1 s. | Single waits of 1.06 to 1.14 s. The simulator gave 1.19 s for lost connection attempts; I did not confirm that cause on the machine. | The spare takes it after 50 ms. |
+| A head that is silent for 500 ms is silent only to this gateway. | By reading: a slow failover would move every device once a second. | A follower's read barrier must show that the head is alive, and then 150 ms suffice. |
+| A late append means a bad path. | By reading: a move restarts a slow upload. | The required wait starts at 1 s and quadruples. An upload of 2.5 s still takes three attempts, once for each connection. |
+
+## Measurements
+
+MEASUREMENTS
+
+## Not built
+
+- A gateway reads from a random follower, whatever its site.
+- A device whose open connection to its gateway goes silent, while other gateways still reach that one, moves only after 1 s.
+- Credit is a fixed share of the head's queue. It does not follow the head's load.
