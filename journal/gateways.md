@@ -18,7 +18,7 @@ A truck with one event in 10 s sent 5.5 times its payload. [Forwarding through m
 | G6 | Credit is per log and link, with one window for sparse and one for bulk streams. | A stuck log or one bulk sender stops the others. | The same |
 | G7 | Without credit or a head, hold appends up to a bound, and answer pings. | A refusal shrinks the client's window, and silence causes a handshake. | The same |
 
-Each mutation fails one scenario test in all ten of its seeds.
+Each mutation fails a scenario test in all ten of its seeds.
 
 ## Streams
 
@@ -26,7 +26,7 @@ Each mutation fails one scenario test in all ten of its seeds.
 | --- | --- | --- |
 | A sender id in each queue and in the drop state | The streams with a drop | It changes every admission class. |
 | A virtual connection for each device | Every device of the fleet, and a close message to every node | Not built |
-| **A virtual connection for each device, log and client id, while it has unanswered appends** | The streams in flight | Admission is unchanged, and appends stay ordinary frames after a 18-byte `SelectStream`. |
+| **A virtual connection for each device, log and client id, while it has unanswered appends** | The streams in flight | Admission is unchanged, and appends stay ordinary frames after an 18-byte `SelectStream`. |
 
 The gateway reuses stream indexes, so no message closes a stream. A failure that outlives its stream stays in the drop state of the device's connection at the gateway.
 500,000 client ids on 20,000 connections and 1,024 logs used fewer than 50 indexes on each of 150 links (`GatewayCoreTest`).
@@ -63,7 +63,26 @@ Probing every peer every 10 ms would cost 12,800 pings a second with 32 gateways
 
 ## Measurements
 
-MEASUREMENTS
+One log at 21,000 appends/s from 12,000 devices with 25 reconnects/s, TLS, synced disks, three tailing readers. Six nodes, four gateways and the generator shared one 32-core machine.
+Every history passed. Cells are single runs, in ms, from before the first two corrections above.
+
+| | Steady p50; p99 | Head pauses for 2 s | Middle pauses for 0.2 s | Gateway pauses for 2 s | Gateway is killed | Devices' resends at the head's pause |
+| --- | --- | --- | --- | --- | --- | --- |
+| Gateways | 6.0; 12.4 | 168 | 167 | 1,875 | 1,097 | 2 |
+| Gateways | 5.8; 12.1 | 190 | 118 | 1,949 | 1,064 | 1 |
+| Direct | 4.2; 10.1 | 2,195 | 227 | | | 4,633 |
+
+The gateways took 133 to 140 µs an append, against 55 for the prototype on one thread. Each of their threads had under 2,000 appends/s, so I attribute that to wake-ups, and have no profile.
+A run with 20,000 connections, 25 ids each and 1,024 logs saturated that machine and ended at its time limit, without a report.
+
+After the corrections, two gateways on three shared cores each paused for 2 s under one device with 50 appends/s. The worst wait was 151 ms, and 112 ms with the client of 1.1.0.
+
+A truck sent 1 KiB every 10 s over 64 logs, with TLS. The figures are TCP payload in both directions plus 52 bytes a segment, over 18 events after the handshakes.
+
+| Client | Bytes an event | Times the payload |
+| --- | --- | --- |
+| This release: one poll for a topic | 1,340 | 1.31 |
+| 1.1.0: two polls for each log | 1,619 | 1.58 |
 
 ## Not built
 

@@ -99,7 +99,14 @@ final class RouteResolver {
   }
 
   private void publishTopic(String topic, Response.Topic answer, long topicGeneration) {
-    List<LogRoute> routes = answer.logs();
+    LogRoute first = answer.logs().get(0);
+    // The routes through gateways are equal, so a thousand logs can share one list of addresses.
+    List<LogRoute> routes =
+        first.isGatewayRoute()
+            ? answer.logs().stream()
+                .map(route -> new LogRoute(route.logId(), first.epoch(), first.addresses()))
+                .toList()
+            : answer.logs();
     var layout = new TopicLayout(answer.topicId(), routes.size(), answer.keyHash());
     for (LogRoute route : routes) {
       knownAddresses.addAllAbsent(route.addresses());

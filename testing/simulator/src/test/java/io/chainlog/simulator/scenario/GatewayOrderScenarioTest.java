@@ -179,7 +179,7 @@ class GatewayOrderScenarioTest extends GatewayScenario {
   void commitsATimedOutAppendBeforeLaterOnesAlthoughItsGatewayDelaysIt() {
     startChain(3);
     startGateways(2);
-    var machine = new ClientMachine(cluster, "device-machine", Duration.ofMillis(30));
+    var machine = new ClientMachine(cluster, "device-machine", Duration.ofMillis(300));
     var device = new Device(cluster, machine, "device", 0, index -> 100 - index);
     int submittedCount = appendUntilAcknowledged(device);
     runFor(6_000);
@@ -195,6 +195,7 @@ class GatewayOrderScenarioTest extends GatewayScenario {
             });
     device.submitAppend();
     waitUntil("the append has timed out", () -> device.getPendingCount() == 0);
+    machine.resetAllConnections();
     appendUntilAcknowledged(device);
     network.removeRule(delay);
     runFor(1_000);
@@ -207,9 +208,9 @@ class GatewayOrderScenarioTest extends GatewayScenario {
     int acknowledgedCount = device.getAcknowledgedCount();
     int attempt = 0;
     for (; device.getAcknowledgedCount() == acknowledgedCount; attempt++) {
-      assertThat(attempt).isLessThan(90);
+      assertThat(attempt).isLessThan(5);
       device.submitAppend();
-      runFor(100);
+      runFor(400);
     }
     return attempt;
   }
