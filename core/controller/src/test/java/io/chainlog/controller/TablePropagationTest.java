@@ -65,6 +65,22 @@ class TablePropagationTest {
   }
 
   @Test
+  void namesTheDisksWhoseCatalogsARecruitWaitsFor() {
+    ModelNode spare = cluster.addNode();
+    cluster.runFor(1000);
+    ModelNode head = cluster.getMember(0);
+    List.of(head, cluster.getMember(1)).forEach(node -> node.failsCatalogWrites = true);
+    cluster.getMember(2).killProcess();
+    cluster.runFor(10_000);
+
+    assertThat(cluster.getMemberIds()).doesNotContain(spare.id);
+    assertThat(cluster.getLog().resolution()).contains("disks of", head.id);
+
+    head.failsCatalogWrites = false;
+    cluster.waitUntilWhole(1000);
+  }
+
+  @Test
   void givesNewNodeNoReplicaUntilItHasSyncedCatalog() {
     cluster.getMember(2).killProcess();
     ModelNode added = cluster.addNode();

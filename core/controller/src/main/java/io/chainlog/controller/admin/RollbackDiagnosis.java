@@ -5,6 +5,7 @@ import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Placement;
 import io.chainlog.controller.planning.SuccessionRule;
+import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.UnverifiedState;
 import java.util.List;
 import java.util.Set;
@@ -42,7 +43,7 @@ final class RollbackDiagnosis {
                 : ""));
   }
 
-  /** Adds to {@code diagnosis} that a recruit needs the catalogs of nodes that are down. */
+  /** Adds to {@code diagnosis} which nodes have yet to store the catalog that a recruit needs. */
   static Diagnosis addCatalogAdvice(Diagnosis diagnosis, ChainView view, Placement placement) {
     if (diagnosis.state() == State.WHOLE
         || !diagnosis.resolution().isEmpty()
@@ -51,11 +52,32 @@ final class RollbackDiagnosis {
     }
     List<NodeView> witnesses =
         placement.getNodes().stream().filter(TablePropagation::isWitness).toList();
-    return TablePropagation.areMostDown(witnesses)
+    if (TablePropagation.areMostDown(witnesses)) {
+      return new Diagnosis(
+          diagnosis.state(),
+          diagnosis.reason() + "; no chain gains a member while most nodes are down",
+          Diagnosis.formatRestartAdvice(witnesses));
+    }
+    List<String> laggingIds =
+        witnesses.stream()
+            .filter(node -> !node.isPolling() || hasPendingCatalog(node))
+            .map(NodeView::getId)
+            .toList();
+    boolean isOverdue =
+        view.getRegisteredLearners().stream()
+            .anyMatch(
+                learner ->
+                    learner.awaitsCatalog()
+                        && learner.durations().listingMs() >= 2 * Timeouts.UNREACHABLE_MS);
+    return isOverdue && 2 * laggingIds.size() > witnesses.size()
         ? new Diagnosis(
             diagnosis.state(),
-            diagnosis.reason() + "; no chain gains a member while most nodes are down",
-            Diagnosis.formatRestartAdvice(witnesses))
+            diagnosis.reason() + "; fewer than half of the nodes have stored the catalog",
+            "check the processes and disks of " + String.join(", ", laggingIds))
         : diagnosis;
+  }
+
+  private static boolean hasPendingCatalog(NodeView node) {
+    return node.poll() != null && node.poll().syncedTableVersion() < node.poll().tableVersion();
   }
 }
