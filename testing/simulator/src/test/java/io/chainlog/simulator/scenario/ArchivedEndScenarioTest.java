@@ -132,6 +132,8 @@ class ArchivedEndScenarioTest extends ArchivedScenario {
   private void loseEnd(@Nullable MemoryDirectory oldDisk) {
     runFor(100);
     cluster.getNodes().forEach(SimulatedNode::losePower);
+    // A power loss closes no socket, and the client would send its next request into a dead one.
+    cluster.getNodes().forEach(client::closeConnection);
     runFor(1_000);
     log.recordLossOfReplicas(new OffsetRange(0, log.getCommitOffset()));
     cluster.getNodes().forEach(SimulatedNode::wipeDisk);

@@ -1,0 +1,31 @@
+# Reads and recovery from the archive
+
+## Problem
+
+Only the command line read the archive, so the nodes had to keep everything that a reader or a late retry might need. `accept-data-loss` ignored it:
+it gave up entries that the archive had, a resent request was appended again, and `read --archive` printed both.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Which history a node reads | Deriving it from the replica's epochs needs no controller state, but a rebuilt replica's epochs are inexact. Publishing the archived offset changes the chain table at every upload. | The table has only the id of the last verified history. Everything below the trim offset is in it. |
+| Memory | A cursor for each reader holds memory while its reader stalls, and gives Kafka's fetches nothing. | One cache of 2 MiB runs, with a prefetch that doubles for a sequential reader. A subscription keeps no batch. |
+| A tailing reader of an idle, fully trimmed log | It compares the entry before its position, which would need the store. A fingerprint in `UNAVAILABLE` needs a change of every client. | The last archived entry is never trimmed. |
+| A bad object | `UNAVAILABLE`, as the design said, makes a subscription retry silently for ever. | A final `ARCHIVE_CORRUPT`, after one repetition of the read. |
+| Kafka | A timeout for cold reads delays the other partitions by that timeout, and leaves a retrying read behind for each fetch. | The gateway keeps a cold read across fetches, and a partition has entries only once it is complete. |
+| A late retry | Merged id runs would be a second format. A scan of 13 months reads 2 million objects. | The client's last match, then a binary search, then a scan in steps of 16 objects that ends when nobody retries. |
+| A lost end | Appending the archived batches again leaves an epoch inactive for hours. A gap that is backed by the archive needs the ids on every replica, and a third kind of gap. | The reference skips to the archived offset with the archive's epochs. The rest is the ordinary copy of a missing range. |
+| Entries that are archived and given up all the same | An upload may be unreported, and an adoption knows no archived offset. Forking before them is impossible if their object straddles the trim offset. | The next history lists the offsets with lost ids, and every reader treats them as a gap. |
+
+## Wrong guesses
+
+- I first gave the extended reference the position (its own epoch, archived offset). A survivor with a later, uncommitted marker already ranks above that, and would have led without the extension. It now writes a marker of the loss's epoch.
+- A pass of the copier first counted its whole range as tried. Offsets that a trim overtook were then reported as having no source.
+- The search by time first used only append times, which brought back the skipped Kafka records that the local index had just fixed.
+- The first scenario of a lost end failed in 4 of 900 runs with other seeds. The test's own connection had survived a power loss.
+
+## Not done
+
+The ids of a lost chain come from whole blocks; the id pages would read about 1% of that. An adoption that loses an end hides the archived entries instead of recovering them.
+Copies reserve no space for an outage of the store.
