@@ -21,11 +21,11 @@ The weights (a head is three followers; 4 KiB cost as much as an append) are gue
 
 ## Heads
 
-The issue asked for a move when the backlog grows. The trigger is saturation instead, because a backlog does not say whether another node would do better.
+The trigger is saturation or a lasting backlog, but neither says whether another node would do better.
 The test is relative: more processor time available for the same work. Equal nodes never pass it, so a log that overloads every member does not circulate.
 The kernel's work for a head's sockets looks like a neighbour's and follows the head, which is why a second such move waits 10 minutes.
 
-Not covered: a head that falls behind below 85%, as the one at 82% in [full-load.md](full-load.md) did. That is left to failure detection.
+Saturation alone was the first trigger. It would have missed the head in [full-load.md](full-load.md), which fell behind at about 82%.
 
 ## Replicas
 

@@ -68,9 +68,32 @@ class LoadBalanceTest extends LoadFixture {
   }
 
   @Test
+  void movesHeadOnceForLastingBacklogBelowSaturation() {
+    startCluster(3, 20_000);
+    ModelNode firstHead = cluster.getMember(0);
+    firstHead.setUtilization(4, 23, 58);
+    cluster.runFor(30_000);
+    firstHead.hasBacklog = true;
+    cluster.runFor(1500);
+    firstHead.hasBacklog = false;
+    cluster.runFor(10_000);
+    assertThat(listPlannedChanges()).isEmpty();
+
+    firstHead.hasBacklog = true;
+    cluster.waitUntil(6000, () -> !cluster.getMember(0).equals(firstHead));
+    firstHead.hasBacklog = false;
+    firstHead.setUtilization(4, 10, 0);
+    cluster.getMember(0).setUtilization(4, 23, 58);
+    cluster.getMember(0).hasBacklog = true;
+    cluster.runFor(120_000);
+    assertThat(listPlannedChanges()).hasSize(1);
+  }
+
+  @Test
   void keepsHeadThatWouldSaturateEveryMember() {
     startCluster(3, 20_000);
     cluster.getMember(0).setUtilization(4, 100, 0);
+    cluster.getMember(0).hasBacklog = true;
     cluster.runFor(120_000);
     assertThat(listPlannedChanges()).isEmpty();
   }

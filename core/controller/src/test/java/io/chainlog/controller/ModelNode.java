@@ -87,6 +87,7 @@ final class ModelNode implements PollConnection {
   NodeUtilization utilization = NodeUtilization.UNKNOWN;
   int extraDelayMs;
   boolean busy = true;
+  boolean hasBacklog;
 
   /** Above 0, suspicions carry their delays, and so cause a poll in each step. */
   long appendsPerSecond;
@@ -374,6 +375,13 @@ final class ModelNode implements PollConnection {
             0);
   }
 
+  private ChainActivity createActivity() {
+    if (hasBacklog) {
+      return new ChainActivity(true, 0, false, ChainActivity.HeadComplaint.OVERLOADED);
+    }
+    return busy ? ChainActivity.BUSY : ChainActivity.IDLE;
+  }
+
   Poll createPoll() {
     var reports = new ArrayList<ReplicaReport>();
     replicas.forEach(
@@ -403,7 +411,7 @@ final class ModelNode implements PollConnection {
                         0,
                         copyBlocker,
                         false),
-                    busy ? ChainActivity.BUSY : ChainActivity.IDLE,
+                    createActivity(),
                     List.of(),
                     replica.rebuilt,
                     replica.position,

@@ -27,11 +27,11 @@ public final class Balancer {
       return null;
     }
     Change.PutLog spread = planDomainMove(view, placement);
-    if (spread != null || view.epochAgeMs() < Timeouts.BALANCE_MS) {
+    if (spread != null || view.epochAgeMs() < Timeouts.BALANCE_MS || view.inBackoff()) {
       return spread;
     }
     Change.PutLog move = planMoveToHolder(view, placement);
-    if (move != null || view.inBackoff()) {
+    if (move != null) {
       return move;
     }
     var heads = new HeadBalancer(view, placement);

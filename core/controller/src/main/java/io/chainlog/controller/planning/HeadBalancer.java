@@ -10,9 +10,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the member that heads a log. A head moves, in this order of priority, away from a
- * saturated node, to a node with less work per core, to one with fewer heads per core, or to a site
- * with fewer heads. No rule undoes an earlier one, so the moves end.
+ * Chooses the member that heads a log. A head moves, in this order of priority, away from a node
+ * that is saturated or has a lasting backlog, to a node with less work per core, to one with fewer
+ * heads per core, or to a site with fewer heads. No rule undoes an earlier one, so the moves end.
  */
 final class HeadBalancer {
   /** Below the inverse of {@link Headroom#MAX_WORK_RATIO}, so that the head does not move back. */
@@ -104,7 +104,7 @@ final class HeadBalancer {
   /** The kernel's share of a head's work looks like another program's, and follows the head. */
   private boolean relievesSaturation(NodeView target) {
     return load.isSignificant()
-        && head.isSaturated()
+        && (head.isSaturated() || load.hasLastingBacklog())
         && !load.hasLeftSaturatedHead()
         && Headroom.relievesNode(head, target, load.getHeadWork(), loads);
   }
@@ -150,7 +150,7 @@ final class HeadBalancer {
   }
 
   private String formatSaturation(NodeView target) {
-    return "head %s is saturated: it is %d%% busy and %s is %d%% busy"
+    return "head %s lacks headroom: it is %d%% busy and %s is %d%% busy"
         .formatted(
             head.getId(),
             head.getUtilization().computePercent(),

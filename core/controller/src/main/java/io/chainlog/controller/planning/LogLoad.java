@@ -8,10 +8,16 @@ import io.chainlog.cluster.ReplicaReport;
  *
  * @param work the appends a second, with large entries weighted, averaged over about 10 s
  * @param busyMs for how long the work has been significant
- * @param hasLeftSaturatedHead whether its head has recently moved away from a saturated node
+ * @param hasLastingBacklog whether its head has reported a backlog for several seconds
+ * @param hasLeftSaturatedHead whether its head has recently moved for saturation or a backlog
  */
-public record LogLoad(long work, long storedBytes, long busyMs, boolean hasLeftSaturatedHead) {
-  public static final LogLoad NONE = new LogLoad(0, 0, 0, false);
+public record LogLoad(
+    long work,
+    long storedBytes,
+    long busyMs,
+    boolean hasLastingBacklog,
+    boolean hasLeftSaturatedHead) {
+  public static final LogLoad NONE = new LogLoad(0, 0, 0, false, false);
 
   /** A lower rate is mostly sampling noise, and pays for no epoch. */
   public static final long MIN_SIGNIFICANT_WORK = 100;

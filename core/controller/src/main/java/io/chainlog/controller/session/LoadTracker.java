@@ -20,6 +20,9 @@ final class LoadTracker {
   /** Much longer than a failover, during which a log reports no appends. */
   private static final double AVERAGING_MS = 10_000;
 
+  /** Longer than the backlog of a burst or of a pause. */
+  private static final long LASTING_BACKLOG_MS = 3000;
+
   /** How long after a move from a saturated node the head makes no second one. */
   private static final long SATURATION_MOVE_MS = TimeUnit.MINUTES.toMillis(10);
 
@@ -33,12 +36,18 @@ final class LoadTracker {
     double work;
     long sampleTimeMs;
     long quietTimeMs;
+    long drainedTimeMs;
     OptionalLong saturationMoveTimeMs = OptionalLong.empty();
 
     History(long work, long nowMs) {
       this.work = (double) work;
       sampleTimeMs = nowMs - MIN_SAMPLE_INTERVAL_MS;
       quietTimeMs = nowMs;
+      drainedTimeMs = nowMs;
+    }
+
+    boolean hasLastingBacklog() {
+      return sampleTimeMs - drainedTimeMs >= LASTING_BACKLOG_MS;
     }
   }
 
@@ -68,6 +77,9 @@ final class LoadTracker {
     History history =
         histories.computeIfAbsent(
             view.getChain().logId(), _ -> new History(work.getAsLong(), nowMs));
+    if (!view.hasBacklog()) {
+      history.drainedTimeMs = nowMs;
+    }
     long elapsedMs = nowMs - history.sampleTimeMs;
     if (elapsedMs < MIN_SAMPLE_INTERVAL_MS) {
       return;
@@ -85,6 +97,7 @@ final class LoadTracker {
             Math.round(history.work),
             view.getLogBytes(),
             nowMs - history.quietTimeMs,
+            history.hasLastingBacklog(),
             history.saturationMoveTimeMs.stream()
                 .anyMatch(timeMs -> nowMs - timeMs < SATURATION_MOVE_MS)));
   }
@@ -92,7 +105,7 @@ final class LoadTracker {
   /** Records a handover that no failure has caused. */
   void recordHandover(int logId, NodeView formerHead, long nowMs) {
     History history = histories.get(logId);
-    if (history != null && formerHead.isSaturated()) {
+    if (history != null && (formerHead.isSaturated() || history.hasLastingBacklog())) {
       history.saturationMoveTimeMs = OptionalLong.of(nowMs);
     }
   }
