@@ -113,6 +113,7 @@ final class RouteWatch {
     }
     // The wait before a lost connection belongs to an outage, which its replacement may end.
     long overdueNanos = hasLostHead ? Math.min(waitedNanos, nowNanos - headLossNanos) : waitedNanos;
+    boolean hadOutage = waitedNanos - overdueNanos >= BACKLOG_NANOS;
     overdueNanos -= (long) (getExpectedWaitNanos(nowNanos) * jitterFactor);
     // A client needs its spare gateway anyway, and no backlog of a chain depends on that handshake.
     if (hasHeadChanged && !log.isGatewayRoute()) {
@@ -122,7 +123,7 @@ final class RouteWatch {
               overdueNanos, nowNanos - headChangeNanos - (long) (BACKLOG_NANOS * jitterFactor));
     }
     if (overdueNanos >= lateNanos && !log.isGatewayRoute()) {
-      overdueNanos -= (long) (computeHandshakeWaitNanos() * jitterFactor);
+      overdueNanos -= (long) (computeHandshakeWaitNanos(hadOutage) * jitterFactor);
     }
     if (!log.isResolved()) {
       log.requestResolution(nowNanos);
@@ -277,9 +278,12 @@ final class RouteWatch {
             .getExpectedWaitNanos(nowNanos);
   }
 
-  /** Returns the wait that unfinished handshakes explain. Further ones would prolong a storm. */
-  private long computeHandshakeWaitNanos() {
-    if (isReconnectingAfterOutage()) {
+  /**
+   * Returns the wait that unfinished handshakes explain. Further ones would prolong the storm after
+   * an outage. Without one, a head that accepts a socket and stays silent is likelier frozen.
+   */
+  private long computeHandshakeWaitNanos(boolean hadOutage) {
+    if (hadOutage && isReconnectingToHead()) {
       return context.options.getSilenceTimeoutNanos();
     }
     long handshakeCount = pool.countHandshakes();
@@ -287,7 +291,7 @@ final class RouteWatch {
   }
 
   /** Returns whether the head has accepted a socket after every member's connection had failed. */
-  private boolean isReconnectingAfterOutage() {
+  private boolean isReconnectingToHead() {
     return !isForReads
         && headAddress != null
         && pool.getSession(headAddress).isAwaitingWelcome()

@@ -71,9 +71,10 @@ class ReconnectStormTest {
     appendOnAllDevices(1);
     network.handshakeQueueNanos = 0;
 
-    assertThat(countNewConnections()).isEqualTo(DEVICE_COUNT);
+    // Each device has tried the successor, in case the head was frozen.
+    assertThat(countNewConnections()).isEqualTo(2 * DEVICE_COUNT);
     network.scheduler.advanceMillis(6000);
-    assertThat(countNewConnections()).isLessThan(DEVICE_COUNT + DEVICE_COUNT / 5);
+    assertThat(countNewConnections()).isLessThan(2 * DEVICE_COUNT + DEVICE_COUNT / 5);
     network.scheduler.advanceMillis(45_000);
     assertThat(countNewConnections()).isEqualTo(3 * DEVICE_COUNT);
   }
@@ -91,7 +92,7 @@ class ReconnectStormTest {
   }
 
   @Test
-  void leavesAHeadThatFrozeDuringTheOutage() {
+  void leavesAFrozenHeadSoonAfterAReconnectionWithoutOutage() {
     network.handshakeQueueNanos = MILLISECONDS.toNanos(60_000);
     network.cluster.getMembers().forEach(network::resetConnections);
     network.scheduler.advanceMillis(100);
@@ -100,7 +101,7 @@ class ReconnectStormTest {
     network.handshakeQueueNanos = 0;
     network.cluster.startEpoch(List.of(SimulatedNetwork.MIDDLE, SimulatedNetwork.TAIL), true);
 
-    assertThat(network.scheduler.runUntil(result::isDone)).isLessThan(6500);
+    assertThat(network.scheduler.runUntil(result::isDone)).isLessThan(300);
     assertThat(result.join().isAcknowledged()).isTrue();
   }
 
