@@ -57,7 +57,7 @@ The runs had 8, 0 and 0 new epochs in 1.1.0, and 0, 8 and 10 afterwards; I did n
 but all three protocols now wait about equally, which points at what they share: the nodes' writer and disk. Beside 7 MB batches, native and HTTP clients wait longer than in 1.1.0. The cause is not measured. From reading the code:
 
 - `BulkWindow` admits a further append while any room is left, so each log has two such batches in flight. Six of them take 240 ms at 175 MB/s. Requiring the next append to fit would halve that,
-  at the price of stop and wait for large batches. It is not landed, because that price is unmeasured.
+  at the price of stop and wait for large batches. I tried it and did not land it: that price is unmeasured, and two tests of `OverloadScenarioTest` failed, probably because the shorter queue no longer shows replays a backlog on the chain link.
 - A new epoch resets the window's base latency, and a log that then sees only large batches takes their commit time for it. The two worse runs had new epochs.
 - The window is for each log, so nothing bounds the bulk bytes of all logs on one disk.
 

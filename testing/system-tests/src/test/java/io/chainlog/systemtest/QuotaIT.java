@@ -15,9 +15,7 @@ import io.chainlog.systemtest.support.SecuredClients;
 import io.chainlog.transport.security.ClusterAuthority;
 import io.chainlog.transport.security.ClusterAuthority.IssuedCredential;
 import io.chainlog.transport.security.Permissions;
-import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -213,11 +211,7 @@ final class QuotaIT {
 
   private static HttpResponse<String> postBody(IssuedCredential caller, String target, String body)
       throws Exception {
-    return http.send(
-        createRequest("/v1/topics/default/" + target, caller.token())
-            .POST(HttpRequest.BodyPublishers.ofString(body))
-            .build(),
-        HttpResponse.BodyHandlers.ofString());
+    return sendRequest(caller.token(), "/v1/topics/default/" + target, body);
   }
 
   private static String issueAdminToken() throws Exception {
@@ -227,16 +221,14 @@ final class QuotaIT {
   }
 
   private static String fetchMetrics() throws Exception {
-    return http.send(
-            createRequest("/metrics", issueAdminToken()).build(),
-            HttpResponse.BodyHandlers.ofString())
-        .body();
+    return sendRequest(issueAdminToken(), "/metrics", null).body();
   }
 
-  private static HttpRequest.Builder createRequest(String path, String token) {
-    return HttpRequest.newBuilder(
-            URI.create("https://" + cluster.getNodes().getFirst().getHttpAddress() + path))
-        .header("Authorization", "Bearer " + token);
+  private static HttpResponse<String> sendRequest(String token, String path, String body)
+      throws Exception {
+    return http.send(
+        SecuredClients.createRequest(cluster.getNodes().getFirst(), token, path, body),
+        HttpResponse.BodyHandlers.ofString());
   }
 
   private KafkaProducer<byte[], byte[]> createProducer(String userName) {
