@@ -25,9 +25,7 @@ public final class ControllerSettings {
 
   private static final Setting NO_STANDBYS =
       new Setting(
-          "no-standbys",
-          "",
-          "Keep no standby replicas. A member's loss then needs a copy.");
+          "no-standbys", "", "Keep no standby replicas. A member's loss then needs a copy.");
 
   private ControllerSettings() {}
 
