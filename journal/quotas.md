@@ -61,4 +61,5 @@ but all three protocols now wait about equally, which points at what they share:
 - A new epoch resets the window's base latency, and a log that then sees only large batches takes their commit time for it. The two worse runs had new epochs.
 - The window is for each log, so nothing bounds the bulk bytes of all logs on one disk.
 
-On three crowded cores with cold JVMs, even an idle cluster had a p50 of 0.5 to 3 s, so those runs say nothing.
+On three crowded cores with cold JVMs, even an idle cluster had a p50 of 0.5 to 3 s, so those runs say little.
+There, with 40 librdkafka producers on the same cores, the light producer's longest wait fell from 35 s to 14 s (one run each), which still fails the reproduction's limit of 2 s.
