@@ -76,6 +76,8 @@ The gateways took 133 to 140 µs an append, against 55 for the prototype on one 
 A run with 20,000 connections, 25 ids each and 1,024 logs saturated that machine and ended at its time limit, without a report.
 
 After the corrections, two gateways on three shared cores each paused for 2 s under one device with 50 appends/s. The worst wait was 151 ms, and 112 ms with the client of 1.1.0.
+With 150 devices, 64 logs, 5 reconnects/s and 250 appends/s, three pauses cost 230, 172 and 225 ms, and a kill 212 ms. The run at 21,000/s was not repeated.
+With 1,024 logs and 50,000 ids, which saturated those cores, the history passed, but a gateway's pause cost its whole 2.3 s. A client whose appends are slow delays both its spare's connection and its reports; I did not confirm that cause.
 
 A truck sent 1 KiB every 10 s over 64 logs, with TLS. The figures are TCP payload in both directions plus 52 bytes a segment, over 18 events after the handshakes.
 
