@@ -227,7 +227,7 @@ final class ArchiveServingIT {
   }
 
   private static String formatPayload(int index) {
-    return ("event-%04d ".formatted(index)).repeat(90).strip();
+    return "event-%04d ".formatted(index).repeat(90).strip();
   }
 
   private static CompletableFuture<AppendResult> appendEntry(ChainlogClient client, int index) {
