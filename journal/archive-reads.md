@@ -25,6 +25,12 @@ it gave up entries that the archive had, a resent request was appended again, an
 - The search by time first used only append times, which brought back the skipped Kafka records that the local index had just fixed.
 - The first scenario of a lost end failed in 4 of 900 runs with other seeds. The test's own connection had survived a power loss.
 
+## Measured
+
+On 3 loaded cores that the node, MinIO and the reader shared, a replay of 0.5 GB took 7.0, 4.6 and 3.9 s, against 2.5 and 2.9 s from the node's disk. The node's archive threads used 5.6 CPU s/GB.
+A profile of an upload of 1 GB showed 38% of all allocation in copies, mostly the SDK's growing buffer for a range. With one array for each range, the upload threads used 9.8 s instead of 16.7, but only the slower run had the profiler on.
+The compiler used 10 s in both, so short runs overstate the cost of a GB.
+
 ## Not done
 
 The ids of a lost chain come from whole blocks; the id pages would read about 1% of that. An adoption that loses an end hides the archived entries instead of recovering them.
