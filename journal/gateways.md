@@ -59,6 +59,7 @@ Probing every peer every 10 ms would cost 12,800 pings a second with 32 gateways
 | A device always has its spare. | With 25 reconnects/s, a gateway's pause of 2 s cost a few devices 1.9 s. They had reconnected to it, and took its silence for a storm of handshakes. | A client opens its spare after 50 to 100 ms. |
 | A device that cannot connect may wait 1 s. | Single waits of 1.06 to 1.14 s. The simulator gave 1.19 s for lost connection attempts; I did not confirm that cause on the machine. | The spare takes it after 50 ms. |
 | A head that is silent for 500 ms is silent only to this gateway. | By reading: a slow failover would move every device once a second. | A follower's read barrier must show that the head is alive, and then 150 ms suffice. |
+| A gateway may answer a lookup from any table. | In 1 of 2,100 seeds, one without the controllers resolved a re-created topic to its deleted logs twice. | After a node has reported the deletion, the lookup waits for a current table. |
 | A late append means a bad path. | By reading: a move restarts a slow upload. | The required wait starts at 1 s and quadruples. An upload of 2.5 s still takes three attempts, once for each connection. |
 
 ## Measurements

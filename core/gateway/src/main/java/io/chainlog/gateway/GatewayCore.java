@@ -129,8 +129,7 @@ public final class GatewayCore {
     int correlationId = request.correlationId();
     switch (request) {
       case Request.Ping _ -> device.sendResponse(new Response.Pong(correlationId));
-      case Request.GetTopic query when table.findTopic(query.name()) != null ->
-          answerTopic(device, query);
+      case Request.GetTopic query when isTopicCurrent(query.name()) -> answerTopic(device, query);
       // The topic may be newer than this gateway's table, and UNKNOWN_TOPIC is final.
       case Request.GetTopic query ->
           awaitTable(device, correlationId, () -> answerTopic(device, query));
@@ -198,6 +197,15 @@ public final class GatewayCore {
         device,
         report,
         /* isLogHealthy= */ log != null && log.isHealthy(HEALTHY_WAIT_NANOS, nowNanos));
+  }
+
+  /** A client that resolves a name again must not get the logs that a node has just denied. */
+  private boolean isTopicCurrent(String name) {
+    TopicDescriptor topic = table.findTopic(name);
+    return topic != null
+        && topic.logIds().stream()
+            .map(logs::get)
+            .noneMatch(log -> log != null && log.getChain().isReportedDeleted());
   }
 
   private void answerTopic(ClientConnection device, Request.GetTopic query) {

@@ -1,5 +1,6 @@
 package io.chainlog.gateway;
 
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -23,6 +24,7 @@ final class LogChain {
   private final Map<NodeLink, Long> pollConnections = new HashMap<>();
 
   private LogRoute route;
+  private boolean isReportedDeleted;
 
   LogChain(NodeLinks nodes, LogRoute route, Runnable routeListener) {
     this.nodes = nodes;
@@ -32,6 +34,13 @@ final class LogChain {
 
   int getLogId() {
     return route.logId();
+  }
+
+  /**
+   * Returns whether a node has said that the topic was deleted, which the table may not show yet.
+   */
+  boolean isReportedDeleted() {
+    return isReportedDeleted;
   }
 
   List<String> getAddresses() {
@@ -56,6 +65,8 @@ final class LogChain {
 
   /** Takes the route in a node's response, if it has a newer one. */
   void learnRoute(Response response) {
+    isReportedDeleted |=
+        response instanceof Response.Refused refusal && refusal.code() == ErrorCode.UNKNOWN_TOPIC;
     LogRoute received =
         switch (response) {
           case Response.Route answer -> answer.route();

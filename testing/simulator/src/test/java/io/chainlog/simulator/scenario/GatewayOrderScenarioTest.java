@@ -141,6 +141,21 @@ class GatewayOrderScenarioTest extends GatewayScenario {
     assertRefused(forwardAppend(client, NEW_ID, NO_REQUEST_ID, 0), ErrorCode.UNKNOWN_TOPIC);
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void resolvesNoTopicThatANodeHasReportedAsDeleted() {
+    startChain(3);
+    startGateways(1);
+    waitForResponse(forwardAppend(client, NEW_ID, NO_REQUEST_ID, 0));
+    network.blockMessages(
+        (from, to, _) -> SimulatedCluster.isController(from) && to.equals(gateway.getName()));
+    operator.sendRequest(new AdminRequest.DeleteTopic(Operator.TOPIC, false));
+    runFor(1_500);
+
+    assertRefused(
+        client.sendRequest(gateway.getName(), id -> new Request.GetTopic(id, Operator.TOPIC)),
+        ErrorCode.UNAVAILABLE);
+  }
+
   @RepeatedTest(3)
   void holdsABulkSenderWithinItsCreditAndServesOthers() {
     startChain(3);
