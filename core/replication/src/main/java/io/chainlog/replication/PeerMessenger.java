@@ -12,4 +12,9 @@ public interface PeerMessenger {
   void sendMessage(NodeIdentity target, PeerMessage message);
 
   boolean isPeerWritable(NodeIdentity target);
+
+  /** Returns a messenger whose connections are for streams with large batches. */
+  default PeerMessenger getLargeBatchMessenger() {
+    return this;
+  }
 }

@@ -9,6 +9,7 @@ import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.archive.ArchiveSource;
+import io.chainlog.cluster.peer.PeerHandshake.Purpose;
 import io.chainlog.node.client.ClientDrainer;
 import io.chainlog.node.client.ClientListener;
 import io.chainlog.node.client.ClientPort;
@@ -127,13 +128,13 @@ final class NodeDriver implements NodeEnvironment {
   }
 
   @Override
-  public void sendToPeer(NodeDescriptor target, PeerMessage message) {
-    peerSender.sendMessage(target, message);
+  public void sendToPeer(NodeDescriptor target, Purpose purpose, PeerMessage message) {
+    peerSender.sendMessage(target, purpose, message);
   }
 
   @Override
-  public boolean isPeerWritable(NodeIdentity target) {
-    return peerSender.isWritable(target);
+  public boolean isPeerWritable(NodeIdentity target, Purpose purpose) {
+    return peerSender.isWritable(target, purpose);
   }
 
   @Override

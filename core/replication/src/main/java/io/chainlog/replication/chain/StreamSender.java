@@ -24,10 +24,16 @@ final class StreamSender {
   /** Keeps a long history from blocking the thread, here and at the follower. */
   private static final int MAX_RECORDS_PER_FLUSH = 1024;
 
-  private final PeerMessenger messenger;
   private final LogStore log;
   private final long epoch;
   private final NodeIdentity follower;
+
+  /**
+   * From its first large batch on, the stream uses another connection, so that it does not block
+   * the other logs of a slow link. If that batch passes earlier ones, the follower asks again.
+   */
+  private PeerMessenger messenger;
+
   private PeerMessage.@Nullable Follow unansweredRequest;
 
   /** The end of what the follower has or was sent. It may be ahead of this log. */
@@ -124,6 +130,9 @@ final class StreamSender {
 
   private LogPosition sendBatch(LogPosition position, RecordBatch batch, boolean continuesTerm) {
     remainingRecordCount--;
+    if (batch.getByteCount() > 2 * RecordBatch.TARGET_BYTES) {
+      messenger = messenger.getLargeBatchMessenger();
+    }
     messenger.sendMessage(
         follower,
         new PeerMessage.Replicate(log.getLogId(), epoch, position.epoch(), batch, continuesTerm));

@@ -6,6 +6,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.archive.ArchiveSource;
 import io.chainlog.cluster.memory.ByteBudget;
+import io.chainlog.cluster.peer.PeerHandshake.Purpose;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ChainTable;
 import io.chainlog.replication.ClusterClock;
@@ -167,15 +168,51 @@ final class NodeComponents implements PeerMessenger {
 
   @Override
   public void sendMessage(NodeIdentity target, PeerMessage message) {
-    NodeDescriptor node = table.findNode(target.nodeId());
-    if (node != null && node.identity().equals(target)) {
-      environment.sendToPeer(node, message);
-    }
+    Purpose purpose =
+        switch (message) {
+          case PeerMessage.CopyMessage _ -> Purpose.COPY;
+          case PeerMessage.Echo _, PeerMessage.TransferNotice _ when isFinalized() -> Purpose.ECHO;
+          default -> Purpose.REPLICATION;
+        };
+    sendOnConnection(target, purpose, message);
   }
 
   @Override
   public boolean isPeerWritable(NodeIdentity target) {
-    return environment.isPeerWritable(target);
+    return environment.isPeerWritable(target, Purpose.REPLICATION);
+  }
+
+  @Override
+  public PeerMessenger getLargeBatchMessenger() {
+    return isFinalized() ? new LargeBatchMessenger() : this;
+  }
+
+  private boolean isFinalized() {
+    return table.getClusterVersion() >= ClusterVersion.RELEASE_1_2;
+  }
+
+  private void sendOnConnection(NodeIdentity target, Purpose purpose, PeerMessage message) {
+    NodeDescriptor node = table.findNode(target.nodeId());
+    if (node != null && node.identity().equals(target)) {
+      environment.sendToPeer(node, purpose, message);
+    }
+  }
+
+  private final class LargeBatchMessenger implements PeerMessenger {
+    @Override
+    public NodeIdentity getIdentity() {
+      return identity;
+    }
+
+    @Override
+    public void sendMessage(NodeIdentity target, PeerMessage message) {
+      sendOnConnection(target, Purpose.LARGE_BATCHES, message);
+    }
+
+    @Override
+    public boolean isPeerWritable(NodeIdentity target) {
+      return environment.isPeerWritable(target, Purpose.LARGE_BATCHES);
+    }
   }
 
   private final class MonitorEnvironment implements PeerHealthMonitor.Environment {
@@ -186,7 +223,7 @@ final class NodeComponents implements PeerMessenger {
 
     @Override
     public boolean hasEchoes() {
-      return table.getClusterVersion() >= ClusterVersion.RELEASE_1_2;
+      return isFinalized();
     }
 
     @Override

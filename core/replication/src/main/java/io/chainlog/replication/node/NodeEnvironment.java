@@ -7,6 +7,7 @@ import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ShutdownRecord;
 import io.chainlog.cluster.archive.ArchiveSource;
+import io.chainlog.cluster.peer.PeerHandshake.Purpose;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.MemoryLimits;
 import io.chainlog.replication.health.FailureTimeouts;
@@ -18,15 +19,14 @@ public interface NodeEnvironment {
   Duration DEFAULT_COPY_DEADLINE = Duration.ofHours(12);
 
   /**
-   * Queues a message for the process {@code target}, and connects if needed. The message is dropped
-   * if another process has that address, the connection fails, or its queue is past a hard limit.
+   * Queues a message on a connection to {@code target}, and connects if needed. The message is
+   * dropped if another process has that address, the connection fails, or its queue is past a hard
+   * limit.
    */
-  void sendToPeer(NodeDescriptor target, PeerMessage message);
+  void sendToPeer(NodeDescriptor target, Purpose purpose, PeerMessage message);
 
-  /**
-   * Returns whether the queue of messages other than copies for the node is below its soft limit.
-   */
-  boolean isPeerWritable(NodeIdentity target);
+  /** Returns whether the queue of that connection is below its soft limit. */
+  boolean isPeerWritable(NodeIdentity target, Purpose purpose);
 
   /**
    * Returns the longest time for which a connection to a peer, other than for copies, has had

@@ -33,7 +33,7 @@ public record PeerHandshake(
 
   /** What a connection carries. The ordinal is the wire value. */
   public enum Purpose {
-    /** All messages but those of copies. */
+    /** All messages that have no other connection. */
     REPLICATION,
     COPY,
     /** Nothing; its end reports a crash. The acceptor keeps the first and second independent. */
@@ -44,7 +44,10 @@ public record PeerHandshake(
     CREDENTIALS,
 
     /** Echoes, which the acceptor returns, and transfer notices. Only from cluster version 4 on. */
-    ECHO
+    ECHO,
+
+    /** The streams that have had a batch above 512 KiB. Only from cluster version 4 on. */
+    LARGE_BATCHES
   }
 
   @SuppressWarnings("EnumOrdinal")

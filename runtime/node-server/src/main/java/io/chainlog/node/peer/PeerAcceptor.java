@@ -168,7 +168,9 @@ public final class PeerAcceptor {
           channel,
           coreLoop.getEventLoop(),
           () -> {
-            trackConnection(channel, handshake.sender());
+            if (handshake.purpose() == Purpose.REPLICATION) {
+              trackConnection(channel, handshake.sender());
+            }
             channel
                 .pipeline()
                 .get(FrameDecoder.class)

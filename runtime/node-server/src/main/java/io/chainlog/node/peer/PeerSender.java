@@ -39,17 +39,12 @@ public final class PeerSender {
         identity -> runtime.coreLoop().runGuarded(() -> disconnectHandler.accept(identity));
   }
 
-  public void sendMessage(NodeDescriptor target, PeerMessage message) {
-    if (message instanceof PeerMessage.CopyMessage) {
+  public void sendMessage(NodeDescriptor target, Purpose purpose, PeerMessage message) {
+    if (purpose == Purpose.COPY) {
       runtime.copyLoop().execute(() -> sendCopyMessage(target, message));
       return;
     }
-    // A notice must pass the batches too. No echo has a connection below cluster version 4.
-    boolean passesBatches =
-        message instanceof PeerMessage.Echo
-            || (message instanceof PeerMessage.TransferNotice
-                && findLink(target.identity(), Purpose.ECHO) != null);
-    PeerLink link = getLink(target, passesBatches ? Purpose.ECHO : Purpose.REPLICATION);
+    PeerLink link = getLink(target, purpose);
     link.queueMessage(message);
     if (!link.dirty) {
       link.dirty = true;
@@ -57,8 +52,8 @@ public final class PeerSender {
     }
   }
 
-  public boolean isWritable(NodeIdentity target) {
-    PeerLink link = findLink(target, Purpose.REPLICATION);
+  public boolean isWritable(NodeIdentity target, Purpose purpose) {
+    PeerLink link = findLink(target, purpose);
     return link == null || link.getQueuedBytes() < SOFT_LIMIT_BYTES;
   }
 
@@ -102,7 +97,7 @@ public final class PeerSender {
             runtime,
             target,
             purpose,
-            purpose == Purpose.ECHO ? _ -> {} : disconnectHandler,
+            purpose == Purpose.REPLICATION ? disconnectHandler : _ -> {},
             echo ->
                 runtime.coreLoop().runGuarded(() -> echoHandler.accept(target.identity(), echo)));
     nodeLinks.add(link);

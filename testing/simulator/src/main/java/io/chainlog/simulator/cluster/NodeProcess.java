@@ -2,7 +2,6 @@ package io.chainlog.simulator.cluster;
 
 import io.chainlog.archive.serve.ArchiveReader;
 import io.chainlog.cluster.CatalogRecord;
-import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.NodeUtilization;
@@ -10,6 +9,7 @@ import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ShutdownRecord;
 import io.chainlog.cluster.archive.ArchiveSource;
+import io.chainlog.cluster.peer.PeerHandshake.Purpose;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.node.NodeCore;
@@ -43,7 +43,17 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
       Network.Channel replication,
       Network.Channel copy,
       Network.Channel echo,
-      Network.Channel returnedEcho) {}
+      Network.Channel largeBatches,
+      Network.Channel returnedEcho) {
+    Network.Channel getChannel(Purpose purpose) {
+      return switch (purpose) {
+        case COPY -> copy;
+        case ECHO -> echo;
+        case LARGE_BATCHES -> largeBatches;
+        default -> replication;
+      };
+    }
+  }
 
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
@@ -176,7 +186,7 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
   }
 
   @Override
-  public void sendToPeer(NodeDescriptor target, PeerMessage message) {
+  public void sendToPeer(NodeDescriptor target, Purpose purpose, PeerMessage message) {
     cluster.getVersions().checkMessage(message);
     if (message instanceof PeerMessage.Replicate replicate) {
       cluster.getChecker().recordReplicatedBatch(message.logId(), replicate.batch());
@@ -186,39 +196,36 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
     } else if (message instanceof PeerMessage.LookupReply) {
       cluster.countState(RareState.LOOKUP_ANSWERED_BY_HOLDER);
     }
-    PeerChannels channels = getChannels(target.identity().nodeId());
-    if (message instanceof PeerMessage.Echo) {
-      queueOutput(
-          () -> {
-            threads.recordPeerWrite(channels.echo);
-            channels.echo.sendUnreliably(message, () -> returnEcho(target.identity(), message));
-          });
-      return;
+    if (purpose != Purpose.REPLICATION && purpose != Purpose.COPY) {
+      // Only a cluster that has echoes accepts the other connections.
+      cluster.getVersions().checkMessage(new PeerMessage.Echo(0));
     }
-    var channel =
-        switch (message) {
-          case PeerMessage.CopyMessage _ -> channels.copy;
-          case PeerMessage.TransferNotice _
-              when core.getTable().getClusterVersion() >= ClusterVersion.RELEASE_1_2 ->
-              channels.echo;
-          default -> channels.replication;
-        };
+    Network.Channel channel = getChannels(target.identity().nodeId()).getChannel(purpose);
+    Runnable delivery =
+        message instanceof PeerMessage.Echo
+            ? () -> returnEcho(target.identity(), message)
+            : () -> deliverToPeer(target.identity(), message);
     queueOutput(
         () -> {
           threads.recordPeerWrite(channel);
-          channel.sendUnreliably(message, () -> deliverToPeer(target.identity(), message));
+          channel.sendUnreliably(message, delivery);
         });
   }
 
   @Override
-  public boolean isPeerWritable(NodeIdentity target) {
-    return getChannels(target.nodeId()).replication.getBlockedCount() < PEER_SOFT_LIMIT_MESSAGES;
+  public boolean isPeerWritable(NodeIdentity target, Purpose purpose) {
+    return getChannels(target.nodeId()).getChannel(purpose).getBlockedCount()
+        < PEER_SOFT_LIMIT_MESSAGES;
   }
 
   @Override
   public long getChainBacklogNanos() {
     return peerChannels.values().stream()
-        .mapToLong(channels -> channels.replication.getBacklogNanos())
+        .mapToLong(
+            channels ->
+                Math.max(
+                    channels.replication.getBacklogNanos(),
+                    channels.largeBatches.getBacklogNanos()))
         .max()
         .orElse(0);
   }
@@ -316,15 +323,18 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
               network.openChannel(node.getName(), nodeId),
               network.openChannel(node.getName(), nodeId),
               network.openChannel(node.getName(), nodeId),
+              network.openChannel(node.getName(), nodeId),
               network.openChannel(nodeId, node.getName()));
-      channels.replication.setProgressListener(
+      Network.ProgressListener listener =
           (byteCount, pendingBytes) -> {
             NodeProcess peer = cluster.getNode(nodeId).findProcess();
             if (peer != null) {
               peer.submitTask(
                   () -> peer.core.handlePartialFrame(identity, byteCount, pendingBytes));
             }
-          });
+          };
+      channels.replication.setProgressListener(listener);
+      channels.largeBatches.setProgressListener(listener);
       channels.copy.setProgressListener(
           (_, _) -> {
             NodeProcess peer = cluster.getNode(nodeId).findProcess();

@@ -13,7 +13,6 @@ import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
-import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -217,8 +216,7 @@ class SlowLinkScenarioTest extends LoadScenario {
     assertThat(isListedAs(nodeC, ChainMember.State.SERVING)).isTrue();
   }
 
-  @RepeatedTest(1)
-  @ExpectedFailure(bug = "t10-2", message = "append behind a large frame")
+  @RepeatedTest(LOAD_SEED_COUNT)
   void servesOtherLogsDuringALargeAppendIfAllLinksAreSlow() {
     cluster = new SimulatedCluster(loop, new ClusterShape(2, 3, 2, 2, 2, 200_000, 1_000_000));
     startCluster();
