@@ -39,7 +39,19 @@ class BusyLogFailoverTest {
     ModelNode paused = cluster.getMember(1);
     paused.paused = true;
 
-    cluster.waitUntil(1200, () -> !cluster.getMemberIds().contains(paused.id));
+    cluster.waitUntil(200, () -> !cluster.getMemberIds().contains(paused.id));
+  }
+
+  @Test
+  void startsNoBackoffForMembersThatHaveStopped() {
+    for (int count = 0; count < 5; count++) {
+      ModelNode paused = cluster.getMember(1);
+      paused.paused = true;
+      cluster.waitUntil(130, () -> !cluster.getMemberIds().contains(paused.id));
+      cluster.runFor(2000);
+      paused.paused = false;
+      cluster.runFor(1000);
+    }
   }
 
   @Test

@@ -129,8 +129,11 @@ public final class FailureDetector {
   /** The longer the log's backoff, the longer the delay that it tolerates: 62 ms, 250 ms or 1 s. */
   private boolean justifiesRemoval(SuspicionGraph graph, ReplicaView member) {
     long toleratedMs = Math.min(view.backoffMs() / 16, Timeouts.MAX_TOLERATED_DELAY_MS);
+    // An overdue poll shows that it has stopped, unless slow links delay polls too.
     boolean isDeferred =
-        graph.getLongestDelayMs(member) < toleratedMs && !graph.isDisconnected(member);
+        graph.getLongestDelayMs(member) < toleratedMs
+            && !graph.isDisconnected(member)
+            && !(graph.isSilentSuspect(member) && new SlowLinks(view).isEmpty());
     return !isDeferred
         && graph.assessEvidence(member).isAtLeast(getRequiredSeverity(graph, member));
   }

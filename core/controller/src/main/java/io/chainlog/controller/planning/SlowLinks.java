@@ -43,6 +43,10 @@ final class SlowLinks {
         links.stream().filter(link -> link.receiver().isSameNode(replica)).count());
   }
 
+  boolean isEmpty() {
+    return links.isEmpty();
+  }
+
   /** An uplink is more often narrow than a downlink. */
   boolean isSender(ReplicaView replica) {
     return links.stream().anyMatch(link -> link.sender().isSameNode(replica));

@@ -26,6 +26,9 @@ import java.util.function.IntConsumer;
 public final class ClusterObserver {
   private static final int MIN_CORRELATED_TIMEOUT_COUNT = 3;
 
+  /** An epoch that removed {@code members}, or took the head's role from one. */
+  private record Demotion(ReconfigurationBudget budget, List<NodeIdentity> members, long timeMs) {}
+
   private final ClusterState state;
   private final ArchiveLagTracker archiveLags = new ArchiveLagTracker();
   private final NodeRegistry registry;
@@ -36,6 +39,9 @@ public final class ClusterObserver {
 
   /** By log id. */
   private final Map<Integer, LogTimers> logTimers = new HashMap<>();
+
+  /** The recent changes that are not charged yet. */
+  private final List<Demotion> demotions = new ArrayList<>();
 
   private final NodeLoads loads;
   private final LoadTracker loadTracker;
@@ -71,8 +77,9 @@ public final class ClusterObserver {
     }
     LogRecord previous = getTimers(logId).getLog();
     loads.addLog(previous, -1);
-    if (demotesRunningMember(previous, change.log(), nowMs)) {
-      getTimers(logId).getBudget().recordChange(nowMs);
+    List<NodeIdentity> demoted = listDemotedMembers(previous, change.log());
+    if (!demoted.isEmpty()) {
+      demotions.add(new Demotion(getTimers(logId).getBudget(), demoted, nowMs));
     }
     if (change.cause() != null && change.cause().kind() == Reconfiguration.Kind.PLANNED) {
       String headId = previous.getMemberIds().getFirst();
@@ -85,23 +92,34 @@ public final class ClusterObserver {
         .recordChange(change, state.getTopicOfLog(change.log()).value().chainLength(), nowMs);
   }
 
-  /** Crashes, stops and drains are not charged, because no backoff could prevent them. */
-  private boolean demotesRunningMember(LogRecord previous, LogRecord next, long nowMs) {
+  private static List<NodeIdentity> listDemotedMembers(LogRecord previous, LogRecord next) {
     List<NodeIdentity> members = previous.getMemberIdentities();
-    for (NodeIdentity member : members) {
-      int nextIndex = next.chain().findMemberIndex(member);
+    return members.stream()
+        .filter(
+            member -> {
+              int nextIndex = next.chain().findMemberIndex(member);
+              return nextIndex < 0 || (nextIndex > 0 && member.equals(members.getFirst()));
+            })
+        .toList();
+  }
+
+  /**
+   * Charges a change once one of its members has polled after it. If none does, they have stopped,
+   * so the change has helped. Stops and drains are free too. Returns whether the outcome is known.
+   */
+  private boolean settleDemotion(Demotion demotion, long nowMs) {
+    long ageMs = nowMs - demotion.timeMs();
+    for (NodeIdentity member : demotion.members()) {
       NodeRecord record = state.findNode(member.nodeId());
-      if (record != null
-          && record.getIdentity().equals(member)
-          && !record.draining()
-          && (nextIndex < 0 || (nextIndex > 0 && member.equals(members.getFirst())))) {
+      if (record != null && record.getIdentity().equals(member) && !record.draining()) {
         NodeView node = viewNode(record, nowMs);
-        if (node.isUsable()) {
+        if (node.isUsable() && node.getPollAgeMs() < ageMs) {
+          demotion.budget().recordChange(nowMs);
           return true;
         }
       }
     }
-    return false;
+    return ageMs >= Timeouts.UNREACHABLE_MS;
   }
 
   /**
@@ -118,6 +136,7 @@ public final class ClusterObserver {
                 .map(NodeSession::getPoll)
                 .toList());
     detectSilence(nowMs, affectedLogs);
+    demotions.removeIf(demotion -> settleDemotion(demotion, nowMs));
     siteOutages.updateSites(nowMs);
   }
 

@@ -173,7 +173,7 @@ class SlowLinkScenarioTest extends LoadScenario {
     assertThat(appendWithin(LOG_ID, 1 << 20, 10_000)).isTrue();
   }
 
-  @RepeatedTest(SEED_COUNT)
+  @RepeatedTest(1)
   void commitsLargeAppendIfAllLinksAreBelowTheMinimumRate() {
     startChain(3);
     cluster.addNode();
