@@ -1,4 +1,4 @@
-# K22 (open): a backlog on saturated nodes does not drain
+# K22 (partly open): a backlog on saturated nodes does not drain
 
 - **Found by:** A model's runs of `storm.json`.
 - **Symptom:** After an outage and a reconnect of all clients on a saturated machine, some appends finish only when the load ends.
@@ -30,5 +30,6 @@
 - **Third attempt:** After two handovers within 15 s, followers ignored late clients for 60 s. At 11,000/s on that machine, all appends finished in 1 of 6 runs, against 0 of 12 before, so it was not kept.
   With late clients ignored altogether, they finished in 4 of 6. So the first loop matters, but that variant keeps a head that no client reaches. A fix needs evidence that tells such a head from a busy one.
   Most of these runs were behind even before the first fault.
-- **Test:** Expected to fail: `DetectionScenarioTest.keepsHeadUntilTheBacklogOfAReconnectStormHasDrained` and `keepsHeadThatLooksUpTheResentAppendsOfAReconnectStorm`
-  for the first loop, and `ReconnectStormTest.backsOffItsOtherRequestsWhileABacklogLasts` for the second.
+- **Fix:** A head reports when its own queues explain late clients, and then keeps its role; see [the failure policy](../failure-policy.md). Waiting clients back off.
+- **Test:** `SaturationScenarioTest.keepsTheChainThroughAReconnectAndAnOverload`, which failed before, and `keepsTheChainThroughALongOverloadAndThenReplacesACutOffHead`.
+- **Open:** The drain was not measured again on real processes. `300-processes.json` still removes members during its warm-up.

@@ -10,8 +10,9 @@
 - **Rerun:** With HTB at 8 Mbit/s on four nodes and 448 kB a second for 40 s, epochs fell from 18 to 0, and acknowledged groups rose from 15 to 38, in one run each.
 - **Cost:** A pause during a slow transfer is detected up to 200 ms later. A member whose link cannot carry batches above 32 KiB is removed after 3 s instead of at once, and stays if
   they use less than half of the link.
-- **Open:** Links that stay saturated still lose members. A batch above 512 KiB makes other logs on its link wait, and may not commit below 256 KiB/s.
-  Three tests in `SlowLinkScenarioTest` are expected to fail.
+- **Second fix:** [The failure policy](../failure-policy.md): progress counts at any rate, a log backs off removals that gain nothing, and large batches have their own connection.
+  The three tests in `SlowLinkScenarioTest` that were expected to fail now pass. It was not run on real slow links.
+- **Open:** If all links carry 100 KB/s, an entry of 1 MB still causes several epochs before the backoff holds. In one run of ten seeds, one did not commit it within two minutes.
 - **Failed attempt:** Nodes exchanged their saturated links. If those had no node in common, all progress counted, and otherwise none after 3 s. On saturated links of 25 Mbit/s, epochs fell from 17 to 2 in 40 s,
   and 1 MB committed at 1 Mbit/s. But saturation does not show that other links are slow too, so slow members stayed; see t18-2. It was undone. Interleaving the logs' frames was not attempted.
 - **Second failed attempt:** It aimed at batches below 256 KiB/s, with evidence that one slow member cannot produce. If an epoch change had discarded a batch, and its offset was still uncommitted 3 s later,
