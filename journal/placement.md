@@ -49,3 +49,11 @@ A move suspends the log's standby, because the standby would otherwise fill the 
 
 **Not measured:** what shared standbys cost on real machines. By arithmetic it is a fourth replica: a fifth more work, and a third more disk.
 
+## Controllers
+
+The target is under 1 core for 1,024 logs on 150 nodes. On a quiet machine it is met before the standbys exist (0.77) and **missed while they are assigned** (1.00 to 1.07). The steady
+state with all standbys was measured only on 3 cores of a busy machine: 1.07, where the same run had 1.05 before the standbys. 1.1.0 was not run.
+In a profile of the leader, 30% of the samples decode polls, 28% plan logs and 3% track their load. Planning a settled log every second is the next thing to remove.
+
+With 4 of 150 nodes lost, the last failed member was removed after 351 ms, and 70 nodes received replicas, at most 3 each. On the 3 cores, beside a compilation,
+the leader fell 1.2 s behind in that phase and removed a live member.
