@@ -37,6 +37,11 @@ public final class LogArchive {
     return OffsetRanges.createRanges(bounds.getArchiveStartOffset(), Long.MAX_VALUE);
   }
 
+  public boolean isServed() {
+    TopicDescriptor topic = table.findTopicOfLog(log.getLogId());
+    return topic != null && ArchiveReference.isServed(topic);
+  }
+
   public void readBatches(
       OffsetRange range, int maxBytes, Consumer<ArchiveResult<List<RecordBatch>>> callback) {
     callSource(callback, reference -> source.readBatches(reference, range, maxBytes, callback));
@@ -77,9 +82,16 @@ public final class LogArchive {
    */
   public void findExpiredRequest(
       byte[] clientId, long requestId, Consumer<ArchiveResult<LookupResult>> callback) {
-    OffsetRange range = getTrimmedRange();
+    List<OffsetRange> missingRanges = log.getMissingRanges();
+    ChainConfiguration chain = table.findChain(log.getLogId());
+    // The holders may have trimmed offsets that this replica has yet to trim, or has never copied.
+    long endOffset =
+        Math.max(
+            Math.max(log.getStartOffset(), chain == null ? 0 : chain.trimOffset()),
+            missingRanges.isEmpty() ? 0 : missingRanges.getLast().toOffset());
+    var range = new OffsetRange(bounds.getArchiveStartOffset(), endOffset);
     var expired = new ArchiveResult.Success<LookupResult>(new LookupResult.Expired());
-    if (range.countEntries() <= 0) {
+    if (!isServed() || range.countEntries() <= 0) {
       callback.accept(expired);
       return;
     }

@@ -104,8 +104,18 @@ final class RequestSearch {
     long highOffset = range.toOffset();
     try {
       while (lowOffset < highOffset) {
+        long offset = (lowOffset + highOffset) >>> 1;
+        ObjectName name = match != null ? match.getName() : log.findName(offset);
+        if (name == null) {
+          return -1;
+        }
         ArchiveObject object =
-            match != null ? match : log.getObject((lowOffset + highOffset) >>> 1);
+            match != null ? match : ArchiveObject.openObject(log.getStore(), name);
+        // The range may end after the archive.
+        if (match == null && object.getEnd().offset() <= offset) {
+          highOffset = Math.max(lowOffset, object.getEnd().offset());
+          continue;
+        }
         match = null;
         RequestRow row = findRow(log, object, request);
         if (row != null && row.requestId() == request.requestId()) {

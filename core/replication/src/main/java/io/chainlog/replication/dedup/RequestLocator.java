@@ -173,6 +173,11 @@ public final class RequestLocator {
       undecidable |= partial.undecidable();
       possibleRanges = OffsetRanges.intersectRanges(possibleRanges, partial.possibleRanges());
       if (committed && possibleRanges.isEmpty()) {
+        // A holder may have trimmed more than this node knows, and the archive is not searched for
+        // that.
+        if (searchingOwnLog && archive.isServed()) {
+          return;
+        }
         finishLookup(new LookupResult.Expired());
       } else if (!committed
           && possibleRanges.stream().allMatch(range -> range.fromOffset() >= commitOffset)) {
