@@ -65,3 +65,7 @@ One run each, without a fault: `overload.json` removed nobody, and the balancer 
 where 1.1.0 had removed 6 to 35 members, and 31 epochs in the first 17 s of its warm-up, for delays of 0.3 to 1.5 s on the saturated machine.
 
 The cause of the slower pause of a head after the correctness fixes (59 to 68 ms against 52 to 57) was not found. The detector's and the lease's code had no change that affects it.
+
+After the corrections, both short workloads ran once at 1,500 appends/s with all processes on three cores of a loaded machine. Each fault of `failover-short.json` caused one epoch,
+and the paused head cost 239 ms. In `gray-failures-short.json` the stuttering member left after 0.5 s and the head with the narrow link after 0.9 s. The members with 10 ms more on their
+disk or link stayed, at a steady p99 of 30 ms; those two cases have not run on a quiet machine.
