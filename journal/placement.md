@@ -26,6 +26,8 @@ The test is relative: more processor time available for the same work. Equal nod
 The kernel's work for a head's sockets looks like a neighbour's and follows the head, which is why a second such move waits 10 minutes.
 
 Saturation alone was the first trigger. It would have missed the head in [full-load.md](full-load.md), which fell behind at about 82%.
+The first backlog rule then moved a head between equal machines at 50% and 35%, which cost 541 ms with 12,000 clients: the kernel's share alone met a margin of 15%.
+It now needs 70%, and the margin is 40%. That was not run on separate machines again.
 
 ## Replicas
 

@@ -90,6 +90,19 @@ class LoadBalanceTest extends LoadFixture {
   }
 
   @Test
+  void keepsHeadWithBacklogWhoseKernelWorkMakesEqualNodesLookBetter() {
+    startCluster(3, 20_000);
+    cluster.nodes.forEach(node -> node.setUtilization(8, 20, 15));
+    ModelNode head = cluster.getMember(0);
+    head.hasBacklog = true;
+    head.setUtilization(8, 20, 30);
+    cluster.runFor(30_000);
+    head.setUtilization(8, 45, 45);
+    cluster.runFor(30_000);
+    assertThat(listPlannedChanges()).isEmpty();
+  }
+
+  @Test
   void keepsHeadThatWouldSaturateEveryMember() {
     startCluster(3, 20_000);
     cluster.getMember(0).setUtilization(4, 100, 0);

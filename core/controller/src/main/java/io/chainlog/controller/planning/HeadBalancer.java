@@ -104,7 +104,7 @@ final class HeadBalancer {
   /** The kernel's share of a head's work looks like another program's, and follows the head. */
   private boolean relievesSaturation(NodeView target) {
     return load.isSignificant()
-        && (head.isSaturated() || load.hasLastingBacklog())
+        && (head.isSaturated() || (load.hasLastingBacklog() && !Headroom.isRelaxed(head)))
         && !load.hasLeftSaturatedHead()
         && Headroom.relievesNode(head, target, load.getHeadWork(), loads);
   }

@@ -13,6 +13,12 @@ final class Headroom {
   /** A head moves for its work only if that lowers the work per core to this share. */
   static final double MAX_WORK_RATIO = 0.85;
 
+  /**
+   * The same for the work per available core. The kernel's work for a head's sockets counts as
+   * unavailable, so an equal node looks somewhat better until it is the head.
+   */
+  private static final double MAX_RELIEF_RATIO = 0.6;
+
   private Headroom() {}
 
   static boolean isRelaxed(NodeView node) {
@@ -46,7 +52,7 @@ final class Headroom {
             : getAvailableMillicores(target) / getAvailableMillicores(source);
     return isRelaxed(target)
         && (double) (loads.getWork(target.getId()) + work)
-            < MAX_WORK_RATIO * capacityRatio * (double) loads.getWork(source.getId());
+            < MAX_RELIEF_RATIO * capacityRatio * (double) loads.getWork(source.getId());
   }
 
   private static double getAvailableMillicores(NodeView node) {
