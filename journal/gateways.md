@@ -87,6 +87,9 @@ A truck sent 1 KiB every 10 s over 64 logs, with TLS. The figures are TCP payloa
 | This release: one poll for a topic | 1,340 | 1.31 |
 | 1.1.0: two polls for each log | 1,619 | 1.58 |
 
+On separate machines at 21,000/s, after the first corrections, a frozen gateway still cost single devices 2.0 and 3.5 s (p99 75 and 618 ms, one run each). A pause during a rebalance did not reproduce that in
+the simulator, but a slow append before a reconnection did: the client took the silence for the same queue. It now opens its spare whenever an append is late. That was not measured on those machines.
+
 ## Not built
 
 - A gateway reads from a random follower, whatever its site.

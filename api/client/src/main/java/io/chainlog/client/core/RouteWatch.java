@@ -114,7 +114,10 @@ final class RouteWatch {
     // The wait before a lost connection belongs to an outage, which its replacement may end.
     long overdueNanos = hasLostHead ? Math.min(waitedNanos, nowNanos - headLossNanos) : waitedNanos;
     boolean hadOutage = waitedNanos - overdueNanos >= BACKLOG_NANOS;
-    overdueNanos -= (long) (getExpectedWaitNanos(nowNanos) * jitterFactor);
+    // Only the spare can end the wait at a frozen gateway, however slow earlier appends were.
+    if (!log.isGatewayRoute()) {
+      overdueNanos -= (long) (getExpectedWaitNanos(nowNanos) * jitterFactor);
+    }
     // A client needs its spare gateway anyway, and no backlog of a chain depends on that handshake.
     if (hasHeadChanged && !log.isGatewayRoute()) {
       // A new head is late because of its backlog, and handshakes with its chain would add to that.

@@ -12,6 +12,7 @@ import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedController;
 import io.chainlog.simulator.cluster.SimulatedGateway;
+import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.ClientMachine;
@@ -98,6 +99,20 @@ class GatewayFailoverScenarioTest extends GatewayScenario {
           .hasSize(2)
           .doesNotHaveDuplicates();
     }
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void movesTheDevicesWithoutASpareWhoseLastAppendWasSlow() {
+    startFleet();
+    cluster.getNodes().forEach(SimulatedNode::pauseProcess);
+    IntStream.range(0, DEVICE_COUNT).forEach(fleet::reconnectDevice);
+    runFor(900);
+    cluster.getNodes().forEach(SimulatedNode::resumeProcess);
+    runFor(300);
+    gateway.pauseProcess();
+    IntStream.range(0, DEVICE_COUNT).forEach(fleet::reconnectDevice);
+
+    runFault(() -> {}, MAX_WAIT_MS);
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
