@@ -23,6 +23,7 @@ it gave up entries that the archive had, a resent request was appended again, an
 - I first gave the extended reference the position (its own epoch, archived offset). A survivor with a later, uncommitted marker already ranks above that, and would have led without the extension. It now writes a marker of the loss's epoch.
 - A pass of the copier first counted its whole range as tried. Offsets that a trim overtook were then reported as having no source.
 - The search by time first used only append times, which brought back the skipped Kafka records that the local index had just fixed.
+- A late retry was searched only below the head's own start offset. Two of 2,000 seeds showed a holder that had trimmed more than the head.
 - The first scenario of a lost end failed in 4 of 900 runs with other seeds. The test's own connection had survived a power loss.
 
 ## Measured
@@ -30,6 +31,7 @@ it gave up entries that the archive had, a resent request was appended again, an
 On 3 loaded cores that the node, MinIO and the reader shared, a replay of 0.5 GB took 7.0, 4.6 and 3.9 s, against 2.5 and 2.9 s from the node's disk. The node's archive threads used 5.6 CPU s/GB.
 A profile of an upload of 1 GB showed 38% of all allocation in copies, mostly the SDK's growing buffer for a range. With one array for each range, the upload threads used 9.8 s instead of 16.7, but only the slower run had the profiler on.
 The compiler used 10 s in both, so short runs overstate the cost of a GB.
+One run on 32 cores is in docs/performance.md. It misses 400 MB/s and 80% of the store's rate, and its limits were not profiled.
 
 ## Not done
 

@@ -13,6 +13,7 @@ import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.RequestKey;
+import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.workload.Payloads;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,18 @@ class ArchiveReadScenarioTest extends ArchivedScenario {
             Response.Refused.class,
             refused -> assertThat(refused.code()).isEqualTo(ErrorCode.REQUEST_ID_REUSED));
     assertThat(log.getCommitOffset()).isEqualTo(43);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void findsARequestThatOnlyTheOtherMembersHaveTrimmed() {
+    archiveEntries(150);
+    isolateFromControllers(nodeB);
+    sendAdminRequest(new AdminRequest.TrimLog(Operator.TOPIC, 0, 150, false));
+    waitUntil("the head has trimmed", () -> getReplica(nodeA).getStartOffset() == 150);
+    nodeB.setDiskLatencyNanos(EventLoop.convertMillis(300));
+
+    assertThat(queryValue(nodeB, id -> new Request.FindRequest(id, LOG_ID, CLIENT_ID, 7)))
+        .isEqualTo(7);
   }
 
   @RepeatedTest(SEED_COUNT)
