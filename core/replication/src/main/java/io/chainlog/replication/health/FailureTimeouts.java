@@ -64,7 +64,7 @@ public final class FailureTimeouts {
 
   /** Returns the delay above which a peer with the round trip {@code baselineNanos} is slow. */
   long computeSlowThresholdNanos(long baselineNanos) {
-    return SLOW_FACTOR * typicalNanos + Math.max(timeoutNanos, baselineNanos) / 2;
+    return SLOW_FACTOR * typicalNanos + Math.max(minimumNanos, baselineNanos) / 2;
   }
 
   Severity classifyDelay(long delayNanos) {
