@@ -59,7 +59,7 @@ version was cut short by a time limit, except one, and `gray-failures-short.json
 
 The last row showed a design error: every removal was charged, also that of a crashed or paused member, so five real faults in 20 s started a long backoff.
 A change is now charged only if its member polls again within a second, and an overdue poll overrides the backoff unless the chain has slow links.
-`BusyLogFailoverTest` has both cases. On separate machines, two swaps for a sync of 2.5 to 4.6 ms led to half a timeout in the threshold for slowness. The table predates these changes.
+`BusyLogFailoverTest` has both cases. On separate machines, two swaps for a sync of 2.5 to 4.6 ms led to half of the adaptive timeout in the threshold for slowness. That was undone: the swaps went on, and a head with syncs of 70 ms, which raises that timeout, stayed for 4.9 to 5.2 s instead of 2.2 to 3.5. The table predates these changes.
 
 One run each, without a fault: `overload.json` removed nobody, and the balancer moved six heads. `300-processes.json` had no epoch in its steady phase,
 where 1.1.0 had removed 6 to 35 members, and 31 epochs in the first 17 s of its warm-up, for delays of 0.3 to 1.5 s on the saturated machine.

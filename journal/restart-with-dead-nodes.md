@@ -64,7 +64,7 @@ Take a chain of A, B and C, and a node S without a role at the time of a snapsho
 Each running disk now equals that of a run in which the power failed at the time of the snapshot, and S died in it. The controllers must act equally in both runs.
 So one of three is given up: the resumption without a dead node that has no role, the recruitment of nodes that had no role, or the entries in the first run.
 
-Release 1.1.0 gave up the first. A second reader took designated spares for a way to keep all three, and that was wrong: they only give S a role, and the argument applies to the first node outside the list.
+Release 1.1.0 gave up the first. A review took designated spares for a way to keep all three, and that was wrong: they only give S a role, and the argument applies to the first node outside the list.
 The third is given up only if at least half of the nodes are down or rolled back. `controller restore` still waits for every node.
 `PartialResumptionTest.noticesRollbackOfAllRunningNodes` is the expected failure.
 
