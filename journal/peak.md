@@ -11,7 +11,7 @@ The smallest cluster that answers it has those 12 machines, three controllers an
 ## Runs
 
 `hot-log.json` with 12,000 clients and TLS. Signals paused the middle for 200 ms, froze the head for 5 s, killed the next head and froze a gateway for 5 s. Each row is one run, and
-each cell the worst append in ms. Sets A, B and C are different machines. The generators' p99 delay was under 2.2 ms on A and B, and 1 to 29 ms on C.
+each cell the worst append in ms. Sets A, B and C are different machines. The generators' p99 delay was under 2.2 ms on A and B, and 1 to 29 ms on C, where a load machine lost up to 4.5 cores to its host.
 
 | Set | Commit | Deployment | No fault | Middle | Head freezes | Head crashes | Gateway freezes | History |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -28,7 +28,7 @@ The six runs of 5c79e055 on set C are in [performance.md](../docs/performance.md
 
 ## Answer
 
-Neither reaches 300 ms. Gateways had the shorter wait for a crashed head in five of six pairs, and for a frozen head in four. They also add a fault that costs
+Neither reaches 300 ms. Gateways had the shorter wait for a crashed head in five of six pairs, and for a frozen head in four, two of them because of a regression in direct clients. They also add a fault that costs
 single devices 2 s. So the choice is open until that is fixed, and no deployment is documented as the better one. The generator took 1.5 cores of each load machine, and was not the limit on A and B.
 
 ## What the runs found
@@ -42,7 +42,7 @@ single devices 2 s. So the choice is open until that is fixed, and no deployment
 
 1. A frozen gateway: p99 is 65 to 174 ms, but a few appends in each second of the freeze wait up to 2 s. The cause is unknown.
 2. After a frozen head's removal, the backlog takes 250 ms or more, and after a crash about 100. The difference is not traced.
-3. Members were still swapped without a fault in 7 of the 10 runs with the new policy, for syncs of 50 to 70 ms, pauses of 15 ms or a mean sync of 2 to 6 ms. After four changes in one run,
+3. Members were still swapped without a fault in 6 of the 10 runs with the new policy, for syncs of 50 to 70 ms, pauses of 15 ms or a mean sync of 2 to 6 ms. After four changes in one run,
    a frozen head stayed for 457 ms, probably because of the log's backoff.
 4. A tailing reader that has fallen behind stays 0.4 to 2 s behind for ten seconds or more. It does so without a replay too, and not on one machine with 2 ms of delay.
    The tunnel's rate for one connection is the likely limit; that is a guess.
