@@ -1,4 +1,4 @@
-# K22 (partly open): a backlog on saturated nodes does not drain
+# K22 (partly open): a backlog on saturated nodes drains slowly
 
 - **Found by:** A model's runs of `storm.json`.
 - **Symptom:** After an outage and a reconnect of all clients on a saturated machine, some appends finish only when the load ends.
@@ -30,6 +30,9 @@
 - **Third attempt:** After two handovers within 15 s, followers ignored late clients for 60 s. At 11,000/s on that machine, all appends finished in 1 of 6 runs, against 0 of 12 before, so it was not kept.
   With late clients ignored altogether, they finished in 4 of 6. So the first loop matters, but that variant keeps a head that no client reaches. A fix needs evidence that tells such a head from a busy one.
   Most of these runs were behind even before the first fault.
-- **Fix:** A head reports when its own queues explain late clients, and then keeps its role; see [the failure policy](../failure-policy.md). Waiting clients back off.
+- **Fix:** A head reports when its own queues explain late clients, and then keeps its role; see [the failure policy](../failure-policy.md). Waiting clients [back off](../client-backoff.md).
 - **Test:** `SaturationScenarioTest.keepsTheChainThroughAReconnectAndAnOverload`, which failed before, and `keepsTheChainThroughALongOverloadAndThenReplacesACutOffHead`.
-- **Open:** The drain was not measured again on real processes. `300-processes.json` still removes members during its warm-up.
+- **Measured:** `measure-overload` at `5c79e055`, alternating with 1.1.0, with four nodes on one core of a 32-core machine. [The entry on the client](../client-backoff.md#measurements) has the method and every run.
+  At 7,000/s the backlog drained in 14; 14; 15 s, against 12 s in one run of 1.1.0 and not within 16 s in two. No member was removed in nine runs, against removals in five of nine.
+- **Open:** The drain takes longer than its target of about 10 s, and at 11,200/s it did not end within 16 s. In one of nine runs, two heads handed over after the reconnect as not reached by their clients.
+  The balancer caused up to three epochs in a run, also during the backlog. `300-processes.json` removed members during its warm-up in its one run, and was not repeated.
