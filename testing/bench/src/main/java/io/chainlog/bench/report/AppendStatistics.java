@@ -52,6 +52,7 @@ public final class AppendStatistics {
     Interval second = measurements.getSecond(intendedNanos);
     phase.appends.recordNanos(latencyNanos);
     second.appends.recordNanos(latencyNanos);
+    measurements.longWaits.recordAppend(log, intendedNanos, latencyNanos);
     measurements.getLogAppends(phaseIndex, log).recordNanos(latencyNanos);
     if (!appends.isAcknowledged(index)) {
       phase.unacknowledgedCount++;

@@ -27,6 +27,8 @@ public final class Measurements implements Serializable {
   /** By phase index and log. */
   public TreeMap<Integer, Map<Integer, Latencies>> logAppends = new TreeMap<>();
 
+  public LongWaits longWaits = new LongWaits();
+
   public Interval getPhase(int phaseIndex) {
     return phases.computeIfAbsent(phaseIndex, _ -> new Interval());
   }
@@ -58,6 +60,7 @@ public final class Measurements implements Serializable {
   }
 
   public void addMeasurements(Measurements other) {
+    longWaits.addWaits(other.longWaits);
     other.phases.forEach((index, interval) -> getPhase(index).addInterval(interval));
     other.seconds.forEach(
         (index, interval) -> getSecond(index * SECOND_NANOS).addInterval(interval));

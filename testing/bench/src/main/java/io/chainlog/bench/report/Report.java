@@ -22,6 +22,7 @@ public record Report(
     List<Phase> unmeasuredPhases,
     List<Fault> faults,
     List<Second> timeline,
+    List<LongWaits.Episode> longWaits,
     List<ClusterEvent> reconfigurations,
     List<ResourceSample> resources) {
 

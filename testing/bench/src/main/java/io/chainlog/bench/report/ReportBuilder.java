@@ -80,6 +80,7 @@ public final class ReportBuilder {
         total.seconds.entrySet().stream()
             .map(entry -> createSecond(entry.getKey(), entry.getValue()))
             .toList(),
+        total.longWaits.selectWorstEpisodes(),
         first.events(),
         IntStream.range(0, first.resources().size())
             .filter(index -> index % sampleStride == 0)
