@@ -5,7 +5,7 @@ The rules are in [docs/java-client.md](../docs/java-client.md#connections-and-co
 ## Problem
 
 In 1.1.0 a late append caused reports, pings, route searches and new connections at fixed intervals, and each new head or connection got the whole window again.
-On saturated nodes that work lowered the goodput, which made more appends late ([K22](bugs/K22.md)). Three earlier attempts each removed one or two of the loops, and none helped.
+On saturated nodes that work lowered the goodput, which made more appends late ([K22](bugs/saturated-reconnect.md)). Three earlier attempts each removed one or two of the loops, and none helped.
 
 ## Changes
 

@@ -36,4 +36,4 @@ Each `append` without `--client-id` added a permanent row.
 | The expiry in the id, and refusal of everything afterwards | Chosen. It needs no state and no format, and any merge may drop the row. |
 
 The command does not trust its own clock: when its id is refused, whether after 30 days or at once, it repeats the refused lines under a
-permanent id. [Kafka producers cannot use this](bugs/K24.md).
+permanent id. [Kafka producers cannot use this](bugs/unbounded-checkpoints-and-ids.md).

@@ -5,7 +5,7 @@ The rules are in [docs/failure-detection.md](../docs/failure-detection.md). They
 ## Problem
 
 A probe waited behind batches and for the peer's core thread, so a backlog looked like a fault, and each removal added to the backlog
-([K22](bugs/K22.md), [t10-2](bugs/t10-2.md)). The earlier fixes raised thresholds with the log's rate, from one machine's capacity: at 21,000 appends/s a frozen
+([K22](bugs/saturated-reconnect.md), [t10-2](bugs/large-entry-on-slow-links.md)). The earlier fixes raised thresholds with the log's rate, from one machine's capacity: at 21,000 appends/s a frozen
 member stayed for 110 to 135 ms on separate machines, and one that was cut off from its peers for 1 s. Below 8,000 appends/s nothing protected a busy member.
 
 ## Decisions

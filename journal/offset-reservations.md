@@ -4,7 +4,7 @@
 
 Release 1.1.0 assigned offsets again after `accept-data-loss`, an adoption and the re-creation of a topic, and relied on readers to notice: by
 fingerprints in Java, by leader epochs in Kafka. A stored plain offset has neither. After a re-creation, `BillingGroupMember` billed 20 of 30 events
-without an error, and two tests of `KafkaIT` were expected failures ([K8](bugs/K8.md)).
+without an error, and two tests of `KafkaIT` were expected failures ([K8](bugs/unconfirmed-entries-after-loss.md)).
 
 ## An upper bound that survives the disks
 

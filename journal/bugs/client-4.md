@@ -6,7 +6,7 @@
   ended its thread.
 - **Fix:** `SpaceReserve` is allocated before an event is accepted, and released for a write that fails. Each step of the
   dispatcher is repeatable, and a failed one stops no other. This also drains a full directory of c7801336. For one that
-  never resolved its topic, or one of 1.0.0, see [t22-6](t22-6.md).
+  never resolved its topic, or one of 1.0.0, see [t22-6](upgrade-on-full-disk.md).
 - **Test:** `DiskQueueTest.deletesSentSegmentsWhileAWriteFailsAndRetriesThatWrite` and
   `releasesItsReservedSpaceForAWriteThatFails`. Seen to fail without the fix.
 - **Rerun:** 6,777 of 6,777 confirmed events arrive from a full tmpfs of 8 MiB.

@@ -22,4 +22,4 @@ The factor of 3 took the links of an earlier burst for evidence. An earlier atte
 Keeping a learner out while its link is slow was not tried: a healthy learner's catch-up also keeps a link busy.
 
 **Left:** With two slow members at once, throughput was still low after 10 s in 1 of 75 seeds for uplinks, and in 5 for downlinks (4 and 2 of 25 before).
-Behind one slow downlink in a chain of three, at most 70 appends commit in the first 5 s in most seeds, as before, and over 70 in the next. Both belong to [t10-2](t10-2.md).
+Behind one slow downlink in a chain of three, at most 70 appends commit in the first 5 s in most seeds, as before, and over 70 in the next. Both belong to [t10-2](large-entry-on-slow-links.md).

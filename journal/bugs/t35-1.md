@@ -1,6 +1,6 @@
 # t35-1: a consumer that has read a log again cannot commit
 
-- **Found by:** A model tester, on real processes, in an unreleased attempt at [K8](K8.md).
+- **Found by:** A model tester, on real processes, in an unreleased attempt at [K8](unconfirmed-entries-after-loss.md).
 - **Symptom:** After an accepted loss, members without leader epochs read every record, but their commits were refused.
 - **Cause:** The attempt took every commit past an abandoned checkpoint for a skip.
 - **Fix:** It is undone.

@@ -6,4 +6,4 @@
 - **Fix:** It applies to every node whose table is not current.
 - **Test:** `KafkaProtocolIT.resolvesNoPatternOfKafkaJsWithoutTheControllers`, seen to fail without the fix.
 - **Rerun:** Its script passed in one run.
-- **Cost:** [t40-1](t40-1.md). The case of [t40-2](t40-2.md) remains.
+- **Cost:** [t40-1](kafkajs-pattern-without-controllers.md). The case of [t40-2](t40-2.md) remains.

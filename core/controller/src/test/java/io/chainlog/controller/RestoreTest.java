@@ -940,7 +940,7 @@ class RestoreTest {
 
   /** The members are as release 1.0.0 left them, without catalogs. */
   @Test
-  @ExpectedFailure(bug = "t37-1", message = "halt after an interrupted upgrade")
+  @ExpectedFailure(bug = "crash-in-first-upgrade", message = "halt after an interrupted upgrade")
   void resumesIfOnlyOneNodeHasStoredItsFirstCatalog() {
     cluster.nodes.forEach(ModelNode::killProcess);
     List.of(head, middle, tail).forEach(node -> node.catalog = null);

@@ -212,7 +212,7 @@ final class ClientIndexTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K10", message = "an id of which no copy is left")
+  @ExpectedFailure(bug = "retry-after-total-loss", message = "an id of which no copy is left")
   void recognizesRetryAfterEveryCopyOfItsIdIsLost() {
     commitId(2);
     joinLog();
@@ -227,7 +227,7 @@ final class ClientIndexTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K24", message = "the index of an empty log")
+  @ExpectedFailure(bug = "unbounded-checkpoints-and-ids", message = "the index of an empty log")
   void releasesTheSpaceOfTrimmedClients() throws IOException {
     for (int index = 0; index < 2000; index++) {
       commitEntries(List.of(new Entry("client-" + index, 0, 0)));

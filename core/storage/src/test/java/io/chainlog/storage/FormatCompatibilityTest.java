@@ -150,7 +150,7 @@ final class FormatCompatibilityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "t22-6", message = "the durable epoch")
+  @ExpectedFailure(bug = "upgrade-on-full-disk", message = "the durable epoch")
   void startsNewEpochOfVersion1DirectoryWithoutFreeSpace() {
     fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
     fixture.restartProcess();

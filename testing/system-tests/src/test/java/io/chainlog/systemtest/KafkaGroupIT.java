@@ -207,7 +207,7 @@ final class KafkaGroupIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "kafka-6", message = "assigned partitions")
+  @ExpectedFailure(bug = "consumer-start-with-unreadable-log", message = "assigned partitions")
   void withholdsALogFromAnAssignmentWithUserData() throws Exception {
     LocalProcess holder = commitAndKillHolder();
     int coordinatorIndex = 1 - cluster.getNodes().indexOf(holder);

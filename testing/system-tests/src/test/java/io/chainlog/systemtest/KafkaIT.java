@@ -540,7 +540,9 @@ final class KafkaIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "kafka-6", message = "records of the available log")
+  @ExpectedFailure(
+      bug = "consumer-start-with-unreadable-log",
+      message = "records of the available log")
   void startsKcatWithAManualAssignmentWhileOneOfItsLogsIsUnavailable() throws Exception {
     startCluster(createOptions(directory, 3, 1));
     try (Admin admin = Admin.create(settings);
@@ -578,7 +580,9 @@ final class KafkaIT {
   }
 
   @Test
-  @ExpectedFailure(bug = "kafka-6", message = "records of the available log")
+  @ExpectedFailure(
+      bug = "consumer-start-with-unreadable-log",
+      message = "records of the available log")
   void startsAConsumerWhoseNativeOffsetIsInAnUnavailableLog() throws Exception {
     TopicPartition unavailable = createUnavailablePartition();
     try (var client = ChainlogClient.connect(cluster.createClientOptions().build(), "reader")) {

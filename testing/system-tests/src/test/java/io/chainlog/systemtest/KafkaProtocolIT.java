@@ -716,7 +716,9 @@ final class KafkaProtocolIT {
 
   /** A node cannot tell this outage from the loss of its own link, which the tests above model. */
   @Test
-  @ExpectedFailure(bug = "t40-1", message = "answer while no controller runs")
+  @ExpectedFailure(
+      bug = "kafkajs-pattern-without-controllers",
+      message = "answer while no controller runs")
   void resolvesAPatternOfKafkaJsWhileAllControllersAreDown() throws Exception {
     assertThat(resolvesPatternWithoutTheControllers(true))
         .as("answer while no controller runs")

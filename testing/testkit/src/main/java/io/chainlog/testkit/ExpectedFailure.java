@@ -15,7 +15,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-  /** The bug's id among the known issues. */
+  /** The bug's name in {@code docs/known-issues.md}. */
   String bug();
 
   /** The start of the description, given with {@code as}, of the assertion that shows the bug. */

@@ -146,7 +146,7 @@ class CheckpointStoreTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "K24", message = "compaction past a plain entry")
+  @ExpectedFailure(bug = "unbounded-checkpoints-and-ids", message = "compaction past a plain entry")
   void compactsLogWithAPlainEntry() throws InterruptedException {
     server.changeCluster(fake -> fake.createTopic("single", 1));
     var singleLog = new LogName("single", 0);

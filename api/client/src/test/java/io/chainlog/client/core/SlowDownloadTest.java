@@ -103,7 +103,9 @@ class SlowDownloadTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "t32-2", message = "subscription behind a position check")
+  @ExpectedFailure(
+      bug = "position-checks-on-slow-link",
+      message = "subscription behind a position check")
   void startsSubscriptionsWhosePositionChecksShareSlowLink() {
     crashOtherMembers(TAIL);
     network.entriesDownloadNanos = SECONDS.toNanos(15);

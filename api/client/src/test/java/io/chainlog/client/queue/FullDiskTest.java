@@ -104,7 +104,7 @@ class FullDiskTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "t25-2", message = "segment bytes")
+  @ExpectedFailure(bug = "queue-old-segments", message = "segment bytes")
   void freesAcknowledgedEventsInOversizedSegmentOfEarlierRelease() throws Exception {
     byte[] accepted =
         QueuedEvent.encodeEvent(0, NewEntry.of(LOG, new byte[900_000]).withRequestId(1));

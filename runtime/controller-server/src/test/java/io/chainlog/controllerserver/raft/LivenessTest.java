@@ -284,7 +284,7 @@ class LivenessTest {
 
   /** The test holds the lock under which the voter syncs its vote, as two syncs of 2.5 s would. */
   @Test
-  @ExpectedFailure(bug = "t6-4", message = "the term of the next leader")
+  @ExpectedFailure(bug = "slow-controller-disks", message = "the term of the next leader")
   void completesElectionWhoseSyncsExceedRequestTimeout() throws Exception {
     try (var group = new TestGroup(root, 3)) {
       group.startAll();

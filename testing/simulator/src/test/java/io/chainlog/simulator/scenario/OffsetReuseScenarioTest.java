@@ -71,7 +71,7 @@ class OffsetReuseScenarioTest extends Scenario {
 
   /** The former head's disk would be equal if the later chain had acknowledged its entry. */
   @RepeatedTest(1)
-  @ExpectedFailure(bug = "K8", message = "second entry at an offset")
+  @ExpectedFailure(bug = "unconfirmed-entries-after-loss", message = "second entry at an offset")
   void keepsNoUnconfirmedEntryAtAnOffsetThatTheLostChainHasAssigned() {
     startChain(3);
     runFor(2_000);
