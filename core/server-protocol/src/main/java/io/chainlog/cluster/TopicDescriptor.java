@@ -34,7 +34,8 @@ public record TopicDescriptor(
     @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable OffsetReservation reservation,
     @SinceVersion(ClusterVersion.RELEASE_1_2) int minSites,
     @SinceVersion(ClusterVersion.RELEASE_1_2) ArchiveSettings archive,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) long ageLimitResumeTimeMs) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) long ageLimitResumeTimeMs,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) TopicConfig config) {
   @JsonCreator
   public TopicDescriptor {}
 
@@ -59,7 +60,8 @@ public record TopicDescriptor(
         null,
         0,
         ArchiveSettings.NONE,
-        0);
+        0,
+        TopicConfig.NONE);
   }
 
   /** Returns an id below 2^53, which JSON parsers that use doubles read exactly. */
@@ -81,7 +83,26 @@ public record TopicDescriptor(
         reservation,
         minSites,
         archive,
-        ageLimitResumeTimeMs);
+        ageLimitResumeTimeMs,
+        config);
+  }
+
+  public TopicDescriptor withConfig(TopicConfig value) {
+    return new TopicDescriptor(
+        name,
+        topicId,
+        logIds,
+        chainLength,
+        minChainLength,
+        retentionBytes,
+        retentionMs,
+        ageLimitSuspended,
+        keyHash,
+        reservation,
+        minSites,
+        archive,
+        ageLimitResumeTimeMs,
+        value);
   }
 
   public TopicDescriptor withArchive(ArchiveSettings value) {
@@ -98,7 +119,8 @@ public record TopicDescriptor(
         reservation,
         minSites,
         value,
-        ageLimitResumeTimeMs);
+        ageLimitResumeTimeMs,
+        config);
   }
 
   public TopicDescriptor withChainLength(int length, int minLength) {
@@ -115,7 +137,8 @@ public record TopicDescriptor(
         reservation,
         minSites,
         archive,
-        ageLimitResumeTimeMs);
+        ageLimitResumeTimeMs,
+        config);
   }
 
   public TopicDescriptor withMinSites(int value) {
@@ -132,7 +155,8 @@ public record TopicDescriptor(
         reservation,
         value,
         archive,
-        ageLimitResumeTimeMs);
+        ageLimitResumeTimeMs,
+        config);
   }
 
   public TopicDescriptor withKeyHash(KeyHashType value) {
@@ -149,7 +173,8 @@ public record TopicDescriptor(
         reservation,
         minSites,
         archive,
-        ageLimitResumeTimeMs);
+        ageLimitResumeTimeMs,
+        config);
   }
 
   public TopicDescriptor withRetention(long bytes, long ageMs) {
@@ -166,7 +191,8 @@ public record TopicDescriptor(
         reservation,
         minSites,
         archive,
-        0);
+        0,
+        config);
   }
 
   public TopicDescriptor withReservation(@Nullable OffsetReservation value) {
@@ -183,7 +209,8 @@ public record TopicDescriptor(
         value,
         minSites,
         archive,
-        ageLimitResumeTimeMs);
+        ageLimitResumeTimeMs,
+        config);
   }
 
   /** Returns the offset at which each log starts, above those of deleted topics of this name. */
@@ -209,6 +236,7 @@ public record TopicDescriptor(
         reservation,
         minSites,
         archive,
-        resumeTimeMs);
+        resumeTimeMs,
+        config);
   }
 }

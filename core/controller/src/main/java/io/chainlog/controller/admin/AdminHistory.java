@@ -92,8 +92,9 @@ public final class AdminHistory {
                 .toResponse());
       }
     }
-    // Nodes and archivers send these, and they would displace the changes by operators.
+    // Programs send these routinely, and they would displace the changes by operators.
     if (call.request() instanceof AdminRequest.TrimCheckpoints
+        || call.request() instanceof AdminRequest.DeleteRecords
         || call.request() instanceof AdminRequest.ArchiverRequest) {
       return outcome;
     }

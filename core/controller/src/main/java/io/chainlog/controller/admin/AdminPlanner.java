@@ -70,6 +70,11 @@ public final class AdminPlanner {
       }
       case AdminRequest.SetRetention set ->
           TopicOperations.setRetention(set, getTopic(set.topic()));
+      case AdminRequest.ConfigureTopic configure ->
+          TopicOperations.configureTopic(configure, getTopic(configure.topic()));
+      case AdminRequest.DeleteRecords(String topic, int log, long offset) ->
+          dispatchRequest(
+              new AdminRequest.TrimLog(topic, log, offset, false), baseRevision, clusterTimeMs);
       case AdminRequest.DeleteTopic delete ->
           TopicOperations.deleteTopic(
               getTopic(delete.topic()), viewLogs(delete.topic()), delete.preview());

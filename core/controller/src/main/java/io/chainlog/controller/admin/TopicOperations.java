@@ -1,7 +1,10 @@
 package io.chainlog.controller.admin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.TopicConfig;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.DurationFormat;
@@ -47,6 +50,7 @@ public final class TopicOperations {
                 request.retentionBytes(),
                 request.retentionMs())
             .withKeyHash(request.keyHash())
+            .withConfig(applyChanges(TopicConfig.NONE, request.config()))
             .withMinSites(
                 existing != null && request.minSites() == 0
                     ? existing.minSites()
@@ -104,6 +108,32 @@ public final class TopicOperations {
         request.preview(), new Change.PutTopic(next), formatTopic(next));
   }
 
+  static AdminOutcome configureTopic(AdminRequest.ConfigureTopic request, TopicDescriptor topic) {
+    long retentionBytes = requireNonNullElse(request.retentionBytes(), topic.retentionBytes());
+    long retentionMs = requireNonNullElse(request.retentionMs(), topic.retentionMs());
+    validateRetention(topic.name(), retentionBytes, retentionMs);
+    TopicDescriptor next =
+        topic
+            .withConfig(applyChanges(topic.config(), request.changes()))
+            .withRetention(retentionBytes, retentionMs);
+    // Tools repeat a topic's configs periodically, which must not end a suspension.
+    if (topic.ageLimitSuspended() && retentionMs == topic.retentionMs()) {
+      next = next.suspendAgeLimit(topic.ageLimitResumeTimeMs());
+    }
+    return AdminOutcome.createResult(
+        request.preview(),
+        next.equals(topic) ? List.of() : List.of(new Change.PutTopic(next)),
+        List.of(formatTopic(next)));
+  }
+
+  private static TopicConfig applyChanges(TopicConfig config, TopicConfig changes) {
+    try {
+      return config.applyChanges(changes);
+    } catch (IllegalArgumentException e) {
+      throw AdminException.rejectArgument(String.valueOf(e.getMessage()));
+    }
+  }
+
   /**
    * Returns whether the request sets an archive or raises a retention limit, or may repeat one that
    * did.
@@ -111,6 +141,9 @@ public final class TopicOperations {
   public static boolean mayExtendRetention(AdminRequest request, ClusterState state) {
     if (request instanceof AdminRequest.SetArchive set) {
       return !set.preview() && !set.url().isEmpty();
+    }
+    if (request instanceof AdminRequest.ConfigureTopic configure) {
+      return !configure.preview();
     }
     if (!(request instanceof AdminRequest.SetRetention set) || set.preview()) {
       return false;
@@ -236,7 +269,7 @@ public final class TopicOperations {
     if (topic.retentionMs() > 0) {
       limits.add("older than " + DurationFormat.formatMillis(topic.retentionMs()));
     }
-    return "Topic %s has %d logs on chains of %d (at least %d%s), and %s."
+    return "Topic %s has %d logs on chains of %d (at least %d%s), and %s.%s"
         .formatted(
             topic.name(),
             topic.logIds().size(),
@@ -245,6 +278,9 @@ public final class TopicOperations {
             topic.minSites() > 1 ? ", in %d sites".formatted(topic.minSites()) : "",
             limits.isEmpty()
                 ? "keeps all entries"
-                : "deletes entries " + String.join(" or ", limits));
+                : "deletes entries " + String.join(" or ", limits),
+            topic.config().equals(TopicConfig.NONE)
+                ? ""
+                : " It has %s.".formatted(topic.config().formatAssignments()));
   }
 }

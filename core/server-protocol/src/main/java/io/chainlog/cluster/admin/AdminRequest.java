@@ -4,9 +4,11 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.Quota;
+import io.chainlog.cluster.TopicConfig;
 import io.chainlog.cluster.wire.SinceVersion;
 import io.chainlog.protocol.KeyHashType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's request to the controller leader. Any request may be answered by {@link
@@ -54,10 +56,48 @@ public sealed interface AdminRequest {
       long retentionMs,
       KeyHashType keyHash,
       boolean preview,
-      @SinceVersion(ClusterVersion.RELEASE_1_2) int minSites)
+      @SinceVersion(ClusterVersion.RELEASE_1_2) int minSites,
+      @SinceVersion(ClusterVersion.RELEASE_1_2) TopicConfig config)
       implements AdminRequest {
     @JsonCreator
     public CreateTopic {}
+
+    public CreateTopic(
+        String topic,
+        int logCount,
+        int chainLength,
+        int minChainLength,
+        long retentionBytes,
+        long retentionMs,
+        KeyHashType keyHash,
+        boolean preview,
+        int minSites) {
+      this(
+          topic,
+          logCount,
+          chainLength,
+          minChainLength,
+          retentionBytes,
+          retentionMs,
+          keyHash,
+          preview,
+          minSites,
+          TopicConfig.NONE);
+    }
+
+    public CreateTopic withConfig(TopicConfig value) {
+      return new CreateTopic(
+          topic,
+          logCount,
+          chainLength,
+          minChainLength,
+          retentionBytes,
+          retentionMs,
+          keyHash,
+          preview,
+          minSites,
+          value);
+    }
 
     public CreateTopic(
         String topic,
@@ -121,6 +161,19 @@ public sealed interface AdminRequest {
   record SetRetention(String topic, long retentionBytes, long retentionMs, boolean preview)
       implements AdminRequest {}
 
+  /**
+   * Changes the named settings and the retention limits together. A null limit stays as it is, and
+   * 0 turns it off.
+   */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record ConfigureTopic(
+      String topic,
+      TopicConfig changes,
+      @Nullable Long retentionBytes,
+      @Nullable Long retentionMs,
+      boolean preview)
+      implements AdminRequest {}
+
   /** A {@code minSites} of 0 keeps the topic's value, as far as {@code minChainLength} allows. */
   record SetChainLength(
       String topic,
@@ -139,6 +192,10 @@ public sealed interface AdminRequest {
 
   /** Deletes the entries below {@code offset}. */
   record TrimLog(String topic, int log, long offset, boolean preview) implements AdminRequest {}
+
+  /** A {@link TrimLog} that applications send routinely, so the history omits it. */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record DeleteRecords(String topic, int log, long offset) implements AdminRequest {}
 
   /** Ends a node's compaction of a checkpoint log: no current value lies below {@code offset}. */
   record TrimCheckpoints(int log, long offset) implements AdminRequest {}

@@ -149,6 +149,8 @@ public final class AdminRelay {
       case AdminRequest.DeleteTopic delete ->
           permissions.allowsAction(Action.ADMIN, delete.topic());
       case AdminRequest.SetRetention set -> permissions.allowsAction(Action.ADMIN, set.topic());
+      case AdminRequest.ConfigureTopic set -> permissions.allowsAction(Action.ADMIN, set.topic());
+      case AdminRequest.DeleteRecords trim -> permissions.allowsAction(Action.ADMIN, trim.topic());
       case AdminRequest.TrimLog trim -> permissions.allowsAction(Action.ADMIN, trim.topic());
       case AdminRequest.ArchiverRequest report ->
           permissions.allowsAction(Action.ARCHIVE, report.topic());

@@ -10,14 +10,17 @@ import io.chainlog.cli.support.Converters;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cli.support.TextTable;
 import io.chainlog.client.ChainlogException;
+import io.chainlog.cluster.TopicConfig;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.KeyHashType;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +28,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code chainlog topic}. */
-@Command(description = "Create, list and delete topics, and set their retention.")
+@Command(description = "Create, list and delete topics, and change their settings.")
 public final class TopicCommand {
   private static final int DEFAULT_MIN_CHAIN_LENGTH = 2;
 
@@ -39,7 +42,8 @@ public final class TopicCommand {
       long retentionMs,
       boolean ageLimitSuspended,
       long topicId,
-      String keyHash) {
+      String keyHash,
+      Map<String, String> config) {
     Topic(TopicDescriptor topic) {
       this(
           topic.name(),
@@ -51,7 +55,8 @@ public final class TopicCommand {
           topic.retentionMs(),
           topic.ageLimitSuspended(),
           topic.topicId(),
-          topic.keyHash().getSettingValue());
+          topic.keyHash().getSettingValue(),
+          topic.config().toMap());
     }
   }
 
@@ -111,6 +116,12 @@ public final class TopicCommand {
         description =
             "Maps keys to logs: murmur2 (Kafka's Java client), crc32 (librdkafka) or crc32c. Default: murmur2.")
     @Nullable String keyHash;
+
+    @Option(
+        names = "--config",
+        paramLabel = "KEY=VALUE",
+        description = "A setting as in set-config. Repeatable.")
+    Map<String, String> config = new HashMap<>();
   }
 
   @Command(name = "create", description = "Create a topic, unless it exists with these settings.")
@@ -134,7 +145,8 @@ public final class TopicCommand {
                 ? fetchKeyHash(connection, topic)
                 : KeyHashType.parseType(shape.keyHash),
             /* preview= */ false,
-            shape.minSites),
+            shape.minSites,
+            TopicConfig.createChanges(shape.config)),
         output);
   }
 
@@ -167,7 +179,8 @@ public final class TopicCommand {
             "RETENTION SIZE",
             "RETENTION AGE",
             "KEY HASH",
-            "MIN SITES");
+            "MIN SITES",
+            "CONFIG");
     for (Topic topic : topics) {
       table.addRow(
           topic.name(),
@@ -179,7 +192,10 @@ public final class TopicCommand {
               ? "none"
               : formatAge(topic.retentionMs()) + (topic.ageLimitSuspended() ? " (suspended)" : ""),
           topic.keyHash(),
-          topic.minSites() == 0 ? "none" : topic.minSites());
+          topic.minSites() == 0 ? "none" : topic.minSites(),
+          topic.config().isEmpty()
+              ? "none"
+              : TopicConfig.createChanges(topic.config()).formatAssignments());
     }
     output.printResults(topics, table::formatLines);
   }
@@ -214,6 +230,28 @@ public final class TopicCommand {
             name,
             retention.getBytes(topic.retentionBytes()),
             retention.getAgeMs(topic.retentionMs())),
+        output);
+  }
+
+  @Command(name = "set-config", description = "Change settings. An omitted one stays as it is.")
+  void setConfig(
+      @Parameters(index = "0", paramLabel = "TOPIC") String name,
+      @Parameters(
+              index = "1..*",
+              arity = "1..*",
+              paramLabel = "KEY=VALUE",
+              description = "Such as kafka.allow.non.idempotent=true. KEY= restores the default.")
+          Map<String, String> changes,
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    connection.sendChange(
+        new AdminRequest.ConfigureTopic(
+            name,
+            TopicConfig.createChanges(changes),
+            /* retentionBytes= */ null,
+            /* retentionMs= */ null,
+            change.isPreview()),
         output);
   }
 
