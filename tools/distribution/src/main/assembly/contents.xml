@@ -17,6 +17,11 @@
       </includes>
     </fileSet>
     <fileSet>
+      <directory>${project.basedir}/../../api/python</directory>
+      <outputDirectory>python</outputDirectory>
+      <includes><include>pyproject.toml</include><include>chainlog/*.py</include><include>chainlog/py.typed</include></includes>
+    </fileSet>
+    <fileSet>
       <directory>${project.basedir}/../../testing/bench/workloads</directory>
       <outputDirectory>workloads</outputDirectory>
     </fileSet>

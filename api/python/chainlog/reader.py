@@ -1,0 +1,81 @@
+import ssl
+import time
+from collections.abc import Generator, Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from typing import Any
+
+from .cluster import Cluster
+from .connection import TRANSPORT_ERRORS, Connection, parse_line
+from .errors import ChainlogError, parse_error
+from .event import decode_event
+
+# A server sends a line at least every 5 s.
+SILENCE_TIMEOUT_S = 8
+
+
+@dataclass(frozen=True)
+class Entry:
+    offset: int
+    next_position: str
+    client_id: str
+    request_id: int
+    timestamp_ms: int
+    producer_timestamp_ms: int | None
+    key: bytes | None
+    headers: Sequence[tuple[str, bytes | None]]
+    payload: bytes
+
+
+def follow_log(
+    cluster: Cluster,
+    topic: str,
+    log: int,
+    *,
+    position: str | None = None,
+    offset: int | None = None,
+    since_ms: int | None = None,
+) -> Generator[Entry, None, None]:
+    """Yields each entry of a log once and in order, and waits for new ones, also in an outage.
+
+    It starts at one of position, offset and since_ms, or else at the oldest entry. It raises
+    ChainlogError for a failure that a retry cannot end, and never skips an offset.
+    """
+    starts = {"position": position, "from": offset, "since": since_ms}
+    start = {name: value for name, value in starts.items() if value is not None}
+    with closing(Connection(cluster, topic)) as connection:
+        while True:
+            try:
+                path = f"logs/{log:d}/follow"
+                with connection.send_request(path, start, SILENCE_TIMEOUT_S) as response:
+                    if start_position := response.getheader("Chainlog-Start-Position"):
+                        start = {"position": start_position}
+                    for line in filter(bytes.strip, response):
+                        entry = parse_entry(parse_line(line))
+                        start = {"position": entry.next_position}
+                        connection.record_success()
+                        yield entry
+                raise ConnectionError("the stream ended")
+            except ssl.SSLCertVerificationError:
+                raise
+            except (ChainlogError, *TRANSPORT_ERRORS) as error:
+                if isinstance(error, ChainlogError) and not error.retryable:
+                    raise
+                time.sleep(connection.record_failure(error))
+
+
+def parse_entry(fields: dict[str, Any]) -> Entry:
+    if "error" in fields:
+        raise parse_error(fields)
+    event = decode_event(fields)
+    return Entry(
+        offset=fields["offset"],
+        next_position=fields["next_position"],
+        client_id=fields["client_id"],
+        request_id=fields["request_id"],
+        timestamp_ms=fields["timestamp"],
+        producer_timestamp_ms=event.producer_timestamp_ms,
+        key=event.key,
+        headers=event.headers,
+        payload=event.payload,
+    )

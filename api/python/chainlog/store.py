@@ -1,0 +1,167 @@
+import json
+import os
+import secrets
+import sqlite3
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
+from typing import Any
+from zlib import crc32
+
+from .errors import ChainlogError
+from .event import Event, decode_event
+
+SCHEMA = """
+PRAGMA locking_mode = EXCLUSIVE;
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+CREATE TABLE IF NOT EXISTS outbox (topic TEXT, client_id TEXT, last_request_id INTEGER);
+CREATE TABLE IF NOT EXISTS events (
+    request_id INTEGER PRIMARY KEY, line BLOB, checksum INTEGER, error_code TEXT, message TEXT);
+CREATE INDEX IF NOT EXISTS events_by_error ON events (error_code);
+"""
+# A file that returns from a backup must not repeat the ids that were sent after the backup.
+MAX_REQUEST_ID_GAP = 2**36
+MAX_BATCH_EVENT_COUNT = 10_000
+
+
+@dataclass(frozen=True)
+class UndeliverableEvent:
+    """event is None if its stored bytes are corrupt."""
+
+    request_id: int
+    event: Event | None
+    error_code: str
+    message: str
+
+
+class EventStore:
+    """The SQLite file of an outbox. It holds each event as its line of a batch. Not thread-safe."""
+
+    def __init__(
+        self, path: str | os.PathLike[str], topic: str, client_id: str, max_bytes: int
+    ) -> None:
+        self._max_bytes = max_bytes
+        self._database = sqlite3.connect(path, timeout=0, check_same_thread=False)
+        try:
+            self._database.executescript(SCHEMA)
+            with self._database:
+                self._database.execute(
+                    "INSERT OR IGNORE INTO outbox (rowid, topic, client_id, last_request_id)"
+                    " VALUES (1, ?, ?, 0)",
+                    (topic, client_id),
+                )
+            *owner, last_request_id = self._database.execute("SELECT * FROM outbox").fetchone()
+            if owner != [topic, client_id]:
+                raise ValueError(f"path={path} has topic={owner[0]!r} client_id={owner[1]!r}")
+            self._last_request_id: int = last_request_id + secrets.randbelow(MAX_REQUEST_ID_GAP)
+            self._stored_bytes = self._query_number("SELECT sum(length(line)) FROM events")
+        except BaseException:
+            self._database.close()
+            raise
+
+    def add_events(self, events: Sequence[dict[str, Any]]) -> list[int]:
+        with self._begin_transaction():
+            return [self._insert_event(fields) for fields in events]
+
+    def read_batch(self, max_bytes: int) -> dict[int, bytes]:
+        """Returns the oldest pending lines by request id: at least one, if one is pending."""
+        lines: dict[int, bytes] = {}
+        corrupt: dict[int, ChainlogError] = {}
+        query = (
+            "SELECT request_id, line, checksum FROM events WHERE error_code IS NULL"
+            " ORDER BY request_id LIMIT ?"
+        )
+        with closing(self._database.execute(query, (MAX_BATCH_EVENT_COUNT,))) as rows:
+            for request_id, line, checksum in rows:
+                if not is_intact(request_id, line, checksum):
+                    corrupt[request_id] = ChainlogError("CHECKSUM_MISMATCH", "the file is corrupt")
+                elif (max_bytes := max_bytes - len(line)) < 0 and lines:
+                    break
+                else:
+                    lines[request_id] = line
+        self.record_results([], corrupt)
+        return lines
+
+    def record_results(self, sent_ids: Sequence[int], refusals: dict[int, ChainlogError]) -> None:
+        with self._begin_transaction():
+            for request_id in sent_ids:
+                self._delete_event(request_id)
+            for request_id, error in refusals.items():
+                self._database.execute(
+                    "UPDATE events SET error_code = ?, message = ? WHERE request_id = ?",
+                    (error.code, str(error), request_id),
+                )
+
+    def has_pending_event(self) -> bool:
+        return self._query_number("SELECT 1 FROM events WHERE error_code IS NULL LIMIT 1") == 1
+
+    def list_undeliverable_events(self) -> list[UndeliverableEvent]:
+        rows = self._database.execute(
+            "SELECT * FROM events WHERE error_code IS NOT NULL ORDER BY request_id"
+        )
+        return [
+            UndeliverableEvent(
+                request_id,
+                decode_event(json.loads(line)) if is_intact(request_id, line, checksum) else None,
+                error_code,
+                message,
+            )
+            for request_id, line, checksum, error_code, message in rows
+        ]
+
+    def replace_undeliverable_event(
+        self, request_id: int, replacements: Sequence[dict[str, Any]]
+    ) -> None:
+        query = "SELECT 1 FROM events WHERE request_id = ? AND error_code IS NOT NULL"
+        if not self._query_number(query, request_id):
+            raise KeyError(f"request_id={request_id} is not undeliverable")
+        with self._begin_transaction():
+            self._delete_event(request_id)
+            for fields in replacements:
+                self._insert_event(fields)
+
+    def close(self) -> None:
+        self._database.close()
+
+    @contextmanager
+    def _begin_transaction(self) -> Iterator[None]:
+        stored_bytes = self._stored_bytes
+        try:
+            with self._database:
+                yield
+        except BaseException:
+            self._stored_bytes = stored_bytes
+            raise
+
+    def _insert_event(self, fields: dict[str, Any]) -> int:
+        self._last_request_id += 1
+        request_id = self._last_request_id
+        line = json.dumps({"request_id": request_id} | fields, separators=(",", ":")).encode()
+        self._stored_bytes += len(line)
+        if self._stored_bytes > self._max_bytes:
+            raise ChainlogError("DISK_FULL", f"the outbox would exceed max_bytes={self._max_bytes}")
+        self._database.execute(
+            "INSERT INTO events (request_id, line, checksum) VALUES (?, ?, ?)",
+            (request_id, line, compute_checksum(request_id, line)),
+        )
+        self._database.execute("UPDATE outbox SET last_request_id = ?", (request_id,))
+        return request_id
+
+    def _delete_event(self, request_id: int) -> None:
+        query = "SELECT length(line) FROM events WHERE request_id = ?"
+        self._stored_bytes -= self._query_number(query, request_id)
+        self._database.execute("DELETE FROM events WHERE request_id = ?", (request_id,))
+
+    def _query_number(self, query: str, *parameters: int) -> int:
+        row = self._database.execute(query, parameters).fetchone()
+        return int(row and row[0] or 0)
+
+
+def compute_checksum(request_id: int, line: bytes) -> int:
+    return crc32(line, crc32(str(request_id).encode()))
+
+
+def is_intact(request_id: int, line: object, checksum: int) -> bool:
+    """SQLite has no checksums of its own in the database file."""
+    return isinstance(line, bytes) and compute_checksum(request_id, line) == checksum
