@@ -46,3 +46,13 @@ single devices 2 s. So the choice is open until that is fixed, and no deployment
    a frozen head stayed for 457 ms, probably because of the log's backoff.
 4. A tailing reader that has fallen behind stays 0.4 to 2 s behind for ten seconds or more. It does so without a replay too, and not on one machine with 2 ms of delay.
    The tunnel's rate for one connection is the likely limit; that is a guess.
+
+# The full size
+
+## Question for separate machines
+
+One 32-core machine saturates at about 300,000 appends/s without TLS, so it cannot carry 400,000 through gateways, and its generator shares the servers' cores. With routing by parcel,
+where does a fault's wait go when every gateway has a link to every node, and is it under 300 ms on every log?
+
+A rehearsal at a quarter of the size has the same rate on its busiest log, and the same load on each gateway: 100,000 appends/s from 5,000 devices to 8 logs. It needs about 30 machines.
+The full size follows once, with what the rehearsal has fixed.
