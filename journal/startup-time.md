@@ -45,6 +45,19 @@ A second cache with only the classes of `latest` (24 MB) took that command from 
 alternating runs at a load average above 100. The servers' classes are loaded eagerly from the shared one. The gain does not
 pay for a second training run.
 
+## Options that made the cache fatal
+
+With `CHAINLOG_JAVA_OPTS="-Xms64m -Xmx256m"`, `append` exited with "Unable to use AOT cache". I guessed that the heap's size invalidated the cache. It was the script's
+own `-Xmn64m`, which left 64 KiB of old generation for the cache's heap objects. The JVM cannot do without those if the cache has linked classes.
+
+| Option | Result |
+| --- | --- |
+| No cache when the user sets any option | Misses a container's memory limit, and most servers would lose the cache. |
+| `-XX:SharedArchiveFile` with the same cache | Equally fatal, and it conflicts with `-XX:AOTMode`. |
+| **A cache without linked classes** | The JVM starts without the heap objects. `append --help` took 0.49 to 0.55 s against 0.59 to 0.83 s (three alternating runs of five calls on four shared cores), because no server class is loaded eagerly. Servers were not timed. |
+
+The script also omits `-Xmn64m` if the user sizes the heap, and the cache if the user gives an option of class sharing, which the JVM refuses beside it.
+
 ## Large inputs
 
 One run each, including JVM start, on 4 local nodes with every append synced on 3 of them.

@@ -8,4 +8,5 @@
 - **Fix:** While it has no leader and its timeout is extended, a controller syncs a file of its own every second (`DiskProbe`). A fast probe ends the extension and
   restarts the election timer.
 - **Test:** `RpcFilterTest.shortensElectionTimeoutOnceDiskIsFastAgain`. It expected an append to end the extension, which needs a leader, and now calls the probe.
+  `DiskProbeTest` runs the probe through a controller's own monitor thread, and times out without its call in `PeerMonitor`.
   The tester's script with real slow syncs was not run again.
