@@ -18,6 +18,17 @@ it gave up entries that the archive had, a resent request was appended again, an
 | A lost end | Appending the archived batches again leaves an epoch inactive for hours. A gap that is backed by the archive needs the ids on every replica, and a third kind of gap. | The reference skips to the archived offset with the archive's epochs. The rest is the ordinary copy of a missing range. |
 | Entries that are archived and given up all the same | An upload may be unreported, and an adoption knows no archived offset. Forking before them is impossible if their object straddles the trim offset. | The next history lists the offsets with lost ids, and every reader treats them as a gap. |
 
+## Two wrong answers, found later
+
+| Symptom | Cause | Options | Choice |
+| --- | --- | --- | --- |
+| A retry got `REQUEST_EXPIRED` for a missing or damaged object, also after its repair | The scan counted an unreadable object, and a hole between two objects, as searched. Every search result was cached until its eviction. | Failing at the first bad object blocks the retries of all older ones. `ARCHIVE_CORRUPT` is final, and the client would give up a request that is in the log. | Only intact objects count as searched, and the next pass tries the others again. Until then the answer is `UNAVAILABLE`. Accepted losses are not searched. The results of all searches expire after 10 s, since those for epochs and object starts skip bad objects too. |
+| `read --archive` printed a request twice after `set-archive none`, `accept-data-loss` and the same URL again | The loss of only the ids of trimmed entries was not recorded, so the next history did not hide them. | Removing duplicates in the reader needs a lookup in all older objects for each entry. The controllers do not know which of the trimmed ids a replica lacks. | The loss is recorded for the offsets that no archive serves. That can hide entries that were never sent again; `--history` reads them. |
+
+`ArchiveReaderTest` and `ArchivedRequestIdScenarioTest` failed before the fixes. The second printed the request ids 0 to 12, and then 5.
+One case is left: the ids of a damaged object are given up while its archive is set, one of its requests is sent again, and the object is then restored.
+Hiding just that object needs the ranges without ids in the replica's report.
+
 ## Wrong guesses
 
 - I first gave the extended reference the position (its own epoch, archived offset). A survivor with a later, uncommitted marker already ranks above that, and would have led without the extension. It now writes a marker of the loss's epoch.

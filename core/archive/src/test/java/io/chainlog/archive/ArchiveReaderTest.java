@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node's reader, whose tasks run when the test says so. */
 class ArchiveReaderTest extends ArchiveFixture implements ArchiveExecutor {
@@ -134,6 +136,54 @@ class ArchiveReaderTest extends ArchiveFixture implements ArchiveExecutor {
     assertThat(finishSearch("client-1", 5002)).isEqualTo(-1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "20, false", "-1, false", "0, true", "20, true", "-1, true"})
+  void findsARequestAfterTheRepairOfItsObject(int objectIndex, boolean isDamaged) {
+    log.objectBytes = 1000;
+    log.appendBatches(200);
+    log.uploadAll(store);
+    List<ObjectName> names = listNames(1);
+    ObjectName name = names.get(Math.floorMod(objectIndex, names.size()));
+    long offset = name.firstOffset();
+    String clientId = "client-" + offset % 3;
+    byte[] bytes = store.deleteObject(name.formatKey());
+    if (isDamaged) {
+      store.createObject(name.formatKey(), List.of(flipBit(bytes, bytes.length - 1)));
+    }
+
+    var results = new ArrayList<ArchiveResult<Long>>();
+    for (int step = 0; step < 20; step++) {
+      results.add(findRequest(clientId, offset));
+    }
+    assertThat(results).hasOnlyElementsOfType(ArchiveResult.Failure.class);
+    assertThat(results.getLast()).asString().contains(name.formatKey(), "isCorrupt=false");
+    assertThat(finishSearch("client-0", 30)).isEqualTo(30);
+
+    if (isDamaged) {
+      store.deleteObject(name.formatKey());
+    }
+    store.createObject(name.formatKey(), List.of(bytes));
+    scheduler.advanceMillis(11_000);
+    assertThat(finishSearch(clientId, offset)).isEqualTo(offset);
+  }
+
+  @Test
+  void repeatsASearchThatHasSkippedAMissingObject() {
+    log.appendBatches(200);
+    log.uploadAll(store);
+    ObjectName name = listNames(1).get(1);
+    var range = new OffsetRange(1, log.getEndOffset());
+    Consumer<Consumer<ArchiveResult<Long>>> search =
+        callback -> reader.findObjectStart(REFERENCE, range, callback);
+    byte[] bytes = store.deleteObject(name.formatKey());
+    assertThat(getValue(awaitResult(search))).isGreaterThan(name.firstOffset());
+
+    store.createObject(name.formatKey(), List.of(bytes));
+    scheduler.advanceMillis(11_000);
+
+    assertThat(getValue(awaitResult(search))).isEqualTo(name.firstOffset());
+  }
+
   @Test
   void listsTheEpochsAroundAMissingObject() {
     var expected = new ArrayList<LogPosition>();
@@ -174,7 +224,7 @@ class ArchiveReaderTest extends ArchiveFixture implements ArchiveExecutor {
     return awaitResult(
         callback ->
             reader.findRequest(
-                REFERENCE, getRange(), clientId.getBytes(UTF_8), requestId, callback));
+                REFERENCE, List.of(getRange()), clientId.getBytes(UTF_8), requestId, callback));
   }
 
   private long finishSearch(String clientId, long requestId) {

@@ -78,7 +78,8 @@ public final class LogArchive {
 
   /**
    * Looks for the entry of a request that the replica's index knows as committed and removed. The
-   * result is {@code Found} or {@code Expired}, unless the store has failed or is late.
+   * result is {@code Found} or {@code Expired}, unless the store or an object cannot be read. That
+   * failure is never final.
    */
   public void findExpiredRequest(
       byte[] clientId, long requestId, Consumer<ArchiveResult<LookupResult>> callback) {
@@ -89,17 +90,21 @@ public final class LogArchive {
         Math.max(
             Math.max(log.getStartOffset(), chain == null ? 0 : chain.trimOffset()),
             missingRanges.isEmpty() ? 0 : missingRanges.getLast().toOffset());
-    var range = new OffsetRange(bounds.getArchiveStartOffset(), endOffset);
+    // The object of an accepted loss may never be repaired.
+    List<OffsetRange> ranges =
+        OffsetRanges.subtractRanges(
+            OffsetRanges.createRanges(bounds.getArchiveStartOffset(), endOffset),
+            bounds.listAcceptedLosses());
     var expired = new ArchiveResult.Success<LookupResult>(new LookupResult.Expired());
-    if (!isServed() || range.countEntries() <= 0) {
+    if (!isServed() || ranges.isEmpty()) {
       callback.accept(expired);
       return;
     }
     Consumer<ArchiveResult<LookupResult>> completion =
         result ->
             callback.accept(
-                result instanceof ArchiveResult.Failure<LookupResult> failure && failure.isCorrupt()
-                    ? expired
+                result instanceof ArchiveResult.Failure<LookupResult> failure
+                    ? new ArchiveResult.Failure<>(failure.message(), /* isCorrupt= */ false)
                     : result);
     Consumer<ArchiveResult<Long>> entryReader =
         result -> {
@@ -116,7 +121,7 @@ public final class LogArchive {
         };
     callSource(
         callback,
-        reference -> source.findRequest(reference, range, clientId, requestId, entryReader));
+        reference -> source.findRequest(reference, ranges, clientId, requestId, entryReader));
   }
 
   private LookupResult createResult(RecordBatch batch, long offset) {

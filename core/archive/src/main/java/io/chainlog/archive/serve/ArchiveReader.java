@@ -63,9 +63,11 @@ public final class ArchiveReader implements ArchiveSource {
     objects = new ResultCache<>(executor, scheduler, MAX_RUNNING_READ_COUNT, indexBytes);
     runs = new ResultCache<>(executor, scheduler, MAX_RUNNING_READ_COUNT, maxBytes - indexBytes);
     offsetSearches =
-        new ResultCache<>(executor, scheduler, MAX_RUNNING_SEARCH_COUNT, MAX_SEARCH_RESULT_COUNT);
+        ResultCache.createSearchCache(
+            executor, scheduler, MAX_RUNNING_SEARCH_COUNT, MAX_SEARCH_RESULT_COUNT);
     epochSearches =
-        new ResultCache<>(executor, scheduler, MAX_RUNNING_SEARCH_COUNT, MAX_SEARCH_RESULT_COUNT);
+        ResultCache.createSearchCache(
+            executor, scheduler, MAX_RUNNING_SEARCH_COUNT, MAX_SEARCH_RESULT_COUNT);
     requestSearch = new RequestSearch(executor, scheduler, this::findLogOpener);
     maxPrefetchBytes = maxBytes / 2;
   }
@@ -109,11 +111,11 @@ public final class ArchiveReader implements ArchiveSource {
   @Override
   public void findRequest(
       ArchiveReference log,
-      OffsetRange range,
+      List<OffsetRange> ranges,
       byte[] clientId,
       long requestId,
       Consumer<ArchiveResult<Long>> callback) {
-    requestSearch.findRequest(log, range, clientId, requestId, callback);
+    requestSearch.findRequest(log, ranges, clientId, requestId, callback);
   }
 
   @Override

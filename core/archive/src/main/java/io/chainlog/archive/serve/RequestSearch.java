@@ -24,26 +24,59 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It tries the object of the client's last match, and then a binary search, which succeeds if
  * the client's ids rise and it has appended steadily. Otherwise it reads every object, from the
- * last one down. Each call then advances by one step, so a search that nobody repeats ends.
+ * last one down. Each call then advances by one step, so a search that nobody repeats ends. The
+ * objects that a pass could not read are tried again in the next one.
  */
 final class RequestSearch {
   private static final int MAX_RUNNING_COUNT = 4;
   private static final int MAX_STATE_COUNT = 1024;
   private static final int MAX_MATCH_COUNT = 64;
   private static final int OBJECTS_PER_STEP = 16;
+  private static final Progress FIRST_PASS = Progress.startPass(List.of());
 
   private record Client(ArchiveReference log, ByteBuffer clientId) {}
 
   private record RequestKey(Client client, long requestId) {}
 
-  private record StepKey(RequestKey request, List<OffsetRange> searchedRanges) {}
+  /**
+   * A pass over the objects.
+   *
+   * @param searchedRanges offsets at which intact objects show that the request is absent
+   * @param nextOffset the pass continues below it
+   * @param problem names an object that the pass could not read
+   */
+  private record Progress(
+      List<OffsetRange> searchedRanges, long nextOffset, @Nullable String problem) {
+    static Progress startPass(List<OffsetRange> searchedRanges) {
+      return new Progress(searchedRanges, Long.MAX_VALUE, null);
+    }
 
-  /** {@code offset} is -1 if the request is not in {@code searchedRanges}. */
-  private record Step(long offset, List<OffsetRange> searchedRanges) {}
+    Progress addSearchedRange(long fromOffset, long toOffset) {
+      return new Progress(
+          OffsetRanges.mergeRanges(searchedRanges, OffsetRanges.createRanges(fromOffset, toOffset)),
+          fromOffset,
+          problem);
+    }
+
+    Progress skipObject(long firstOffset, ArchiveIntegrityException failure) {
+      return new Progress(searchedRanges, firstOffset, failure.getMessage());
+    }
+
+    List<OffsetRange> selectPendingRanges(List<OffsetRange> ranges) {
+      return OffsetRanges.intersectRanges(
+          OffsetRanges.subtractRanges(ranges, searchedRanges),
+          OffsetRanges.createRanges(0, nextOffset));
+    }
+  }
+
+  private record StepKey(RequestKey request, Progress progress) {}
+
+  /** {@code offset} is -1 if the step has not found the request. */
+  private record Step(long offset, Progress progress) {}
 
   private final ResultCache<StepKey, Step> steps;
   private final Function<ArchiveReference, Function<ObjectStore, ArchivedLog>> openerFinder;
-  private final SequencedMap<RequestKey, List<OffsetRange>> searchedRanges = new LinkedHashMap<>();
+  private final SequencedMap<RequestKey, Progress> searches = new LinkedHashMap<>();
 
   /** Guarded by itself, because the tasks of a client's further retries are already queued. */
   private final SequencedMap<Client, ArchiveObject> lastMatches = new LinkedHashMap<>();
@@ -52,47 +85,63 @@ final class RequestSearch {
       ArchiveExecutor executor,
       Scheduler scheduler,
       Function<ArchiveReference, Function<ObjectStore, ArchivedLog>> openerFinder) {
-    this.steps = new ResultCache<>(executor, scheduler, MAX_RUNNING_COUNT, MAX_STATE_COUNT);
+    this.steps =
+        ResultCache.createSearchCache(executor, scheduler, MAX_RUNNING_COUNT, MAX_STATE_COUNT);
     this.openerFinder = openerFinder;
   }
 
   void findRequest(
       ArchiveReference log,
-      OffsetRange range,
+      List<OffsetRange> ranges,
       byte[] clientId,
       long requestId,
       Consumer<ArchiveResult<Long>> callback) {
     var request = new RequestKey(new Client(log, ByteBuffer.wrap(clientId)), requestId);
-    List<OffsetRange> searched = searchedRanges.getOrDefault(request, List.of());
-    List<OffsetRange> remaining = OffsetRanges.subtractRanges(List.of(range), searched);
-    if (remaining.isEmpty()) {
+    Progress progress = searches.getOrDefault(request, FIRST_PASS);
+    if (OffsetRanges.subtractRanges(ranges, progress.searchedRanges()).isEmpty()) {
       callback.accept(new ArchiveResult.Success<>(-1L));
       return;
     }
+    var span = new OffsetRange(ranges.getFirst().fromOffset(), ranges.getLast().toOffset());
     Function<ArchivedLog, Step> search =
         archive -> {
-          long offset = searched.isEmpty() ? guessOffset(archive, request, range) : -1;
+          long offset = progress.equals(FIRST_PASS) ? guessOffset(archive, request, span) : -1;
           return offset >= 0
-              ? new Step(offset, List.of())
-              : scanObjects(archive, request, remaining.getLast());
+              ? new Step(offset, progress)
+              : scanObjects(archive, request, ranges, progress);
         };
     steps.requestResult(
         new ResultCache.Task<>(
-            new StepKey(request, searched), log.url(), 1, openerFinder.apply(log).andThen(search)),
-        result -> {
-          if (!(result instanceof ArchiveResult.Success<Step>(Step step)) || step.offset() >= 0) {
-            callback.accept(result.mapValue(Step::offset));
-            return;
-          }
-          List<OffsetRange> ranges = OffsetRanges.mergeRanges(searched, step.searchedRanges());
-          putBounded(searchedRanges, request, ranges, MAX_STATE_COUNT);
-          callback.accept(
-              OffsetRanges.subtractRanges(List.of(range), ranges).isEmpty()
-                  ? new ArchiveResult.Success<>(-1L)
-                  : new ArchiveResult.Failure<>(
-                      "the search for requestId=%d in %s continues".formatted(requestId, log.url()),
-                      false));
-        });
+            new StepKey(request, progress), log.url(), 1, openerFinder.apply(log).andThen(search)),
+        result ->
+            callback.accept(
+                switch (result) {
+                  case ArchiveResult.Success<Step>(Step step) ->
+                      step.offset() >= 0
+                          ? new ArchiveResult.Success<>(step.offset())
+                          : recordProgress(request, ranges, step.progress());
+                  case ArchiveResult.Failure<Step> failure ->
+                      new ArchiveResult.Failure<>(failure.message(), /* isCorrupt= */ false);
+                }));
+  }
+
+  private ArchiveResult<Long> recordProgress(
+      RequestKey request, List<OffsetRange> ranges, Progress progress) {
+    boolean isPassComplete = progress.selectPendingRanges(ranges).isEmpty();
+    putBounded(
+        searches,
+        request,
+        isPassComplete ? Progress.startPass(progress.searchedRanges()) : progress,
+        MAX_STATE_COUNT);
+    if (OffsetRanges.subtractRanges(ranges, progress.searchedRanges()).isEmpty()) {
+      return new ArchiveResult.Success<>(-1L);
+    }
+    return new ArchiveResult.Failure<>(
+        progress.problem() != null
+            ? progress.problem()
+            : "the search for requestId=%d in %s continues"
+                .formatted(request.requestId(), request.client().log().url()),
+        /* isCorrupt= */ false);
   }
 
   private long guessOffset(ArchivedLog log, RequestKey request, OffsetRange range) {
@@ -132,24 +181,43 @@ final class RequestSearch {
     }
   }
 
-  private Step scanObjects(ArchivedLog log, RequestKey request, OffsetRange range) {
-    long offset = range.toOffset();
-    for (int count = 0; count < OBJECTS_PER_STEP && offset > range.fromOffset(); count++) {
-      ObjectName name = log.findName(offset - 1);
-      offset = name == null ? range.fromOffset() : name.firstOffset();
+  private Step scanObjects(
+      ArchivedLog log, RequestKey request, List<OffsetRange> ranges, Progress start) {
+    Progress progress = start;
+    for (int count = 0; count < OBJECTS_PER_STEP; count++) {
+      List<OffsetRange> pendingRanges = progress.selectPendingRanges(ranges);
+      if (pendingRanges.isEmpty()) {
+        break;
+      }
+      long endOffset = pendingRanges.getLast().toOffset();
+      if (endOffset <= log.getStartOffset()) {
+        progress = progress.addSearchedRange(0, endOffset);
+        continue;
+      }
+      ObjectName name = log.findName(endOffset - 1);
+      if (name == null) {
+        progress =
+            progress.skipObject(
+                log.getStartOffset(), log.createMissingFailure(log.getStartOffset()));
+        continue;
+      }
       try {
-        RequestRow row =
-            name == null
-                ? null
-                : findRow(log, ArchiveObject.openObject(log.getStore(), name), request);
+        ArchiveObject object = ArchiveObject.openObject(log.getStore(), name);
+        RequestRow row = findRow(log, object, request);
         if (row != null && row.requestId() == request.requestId()) {
-          return new Step(row.offset(), List.of());
+          return new Step(row.offset(), progress);
         }
-      } catch (ArchiveIntegrityException _) {
-        // The request then counts as expired, which is true of any archived one.
+        long objectEndOffset = object.getEnd().offset();
+        if (objectEndOffset < endOffset) {
+          progress =
+              progress.skipObject(objectEndOffset, log.createMissingFailure(objectEndOffset));
+        }
+        progress = progress.addSearchedRange(name.firstOffset(), objectEndOffset);
+      } catch (ArchiveIntegrityException e) {
+        progress = progress.skipObject(name.firstOffset(), e);
       }
     }
-    return new Step(-1, OffsetRanges.createRanges(offset, range.toOffset()));
+    return new Step(-1, progress);
   }
 
   /** Returns the client's highest row up to the request, unless its entry was given up. */

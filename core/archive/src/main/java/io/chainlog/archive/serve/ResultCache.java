@@ -29,6 +29,9 @@ final class ResultCache<K, V> {
   /** For this long, a prefetched result that nobody has used yields only to a request. */
   private static final long PREFETCH_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Long enough for the retry of a caller whose timeout has expired. */
+  private static final long SEARCH_RESULT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final int MAX_WAITER_COUNT = 4096;
 
   /** {@code byteCount} is the memory of the result. */
@@ -52,6 +55,7 @@ final class ResultCache<K, V> {
   private final Scheduler scheduler;
   private final int maxRunningCount;
   private final long maxBytes;
+  private final long successNanos;
   private final SequencedMap<K, Entry> queued = new LinkedHashMap<>();
   private final Map<K, Entry> running = new LinkedHashMap<>();
 
@@ -63,10 +67,27 @@ final class ResultCache<K, V> {
   private boolean isCheckScheduled;
 
   ResultCache(ArchiveExecutor executor, Scheduler scheduler, int maxRunningCount, long maxBytes) {
+    this(executor, scheduler, maxRunningCount, maxBytes, Long.MAX_VALUE);
+  }
+
+  private ResultCache(
+      ArchiveExecutor executor,
+      Scheduler scheduler,
+      int maxRunningCount,
+      long maxBytes,
+      long successNanos) {
     this.executor = executor;
     this.scheduler = scheduler;
     this.maxRunningCount = maxRunningCount;
     this.maxBytes = maxBytes;
+    this.successNanos = successNanos;
+  }
+
+  /** Its results expire, because a search may have skipped an object that is repaired later. */
+  static <K, V> ResultCache<K, V> createSearchCache(
+      ArchiveExecutor executor, Scheduler scheduler, int maxRunningCount, int maxResultCount) {
+    return new ResultCache<>(
+        executor, scheduler, maxRunningCount, maxResultCount, SEARCH_RESULT_NANOS);
   }
 
   /** Returns a cached value that satisfies {@code condition}, and marks it as used. */
@@ -126,8 +147,8 @@ final class ResultCache<K, V> {
   private @Nullable Entry findEntry(K key) {
     Entry entry = completed.get(key);
     if (entry != null
-        && entry.result instanceof ArchiveResult.Failure
-        && scheduler.getMonotonicNanos() - entry.resultNanos > FAILURE_NANOS) {
+        && scheduler.getMonotonicNanos() - entry.resultNanos
+            > (entry.result instanceof ArchiveResult.Failure ? FAILURE_NANOS : successNanos)) {
       completed.remove(key);
       usedBytes -= entry.task.byteCount();
       return null;

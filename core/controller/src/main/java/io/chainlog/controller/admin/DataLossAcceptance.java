@@ -98,10 +98,15 @@ final class DataLossAcceptance {
 
   private static LogEditor acceptRanges(
       LogEditor editor, ChainView view, ReplicaView reference, LostRanges lost) {
-    boolean losesIds =
-        view.topic().reservation() != null && !lost.ranges().isEmpty() && !reference.canBeHead();
+    boolean losesIds = view.topic().reservation() != null && !reference.canBeHead();
+    if (losesIds) {
+      ArchiveRules.selectUnservedRanges(view.topic(), view.log(), lost.idRanges())
+          .forEach(editor::recordLostIds);
+    }
     return editor.acceptLostRanges(
-        lost.ranges(), lost.idRanges(), losesIds ? lost.ranges().getLast().toOffset() : 0);
+        lost.ranges(),
+        lost.idRanges(),
+        losesIds && !lost.ranges().isEmpty() ? lost.ranges().getLast().toOffset() : 0);
   }
 
   private static String formatLostEntriesFlag(LostRanges lost) {

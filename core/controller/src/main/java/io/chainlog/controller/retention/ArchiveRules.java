@@ -6,6 +6,7 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.controller.state.ArchiveProgress;
 import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.DataLoss;
 import io.chainlog.controller.state.LogRecord;
 import java.util.List;
 
@@ -50,6 +51,26 @@ public final class ArchiveRules {
             topic.archive().startOffsets().get(log.index()),
             ArchiveProgress.findProgress(topic, log).archivedOffset())
         : List.of();
+  }
+
+  /**
+   * Returns the parts of {@code ranges} that were given up, or trimmed before the present archive
+   * was set. No node can recover their request ids, but the objects of an earlier one may hold
+   * them.
+   */
+  public static List<OffsetRange> selectUnservedRanges(
+      TopicDescriptor topic, LogRecord log, List<OffsetRange> ranges) {
+    long startOffset =
+        topic.archive().isEnabled()
+            ? topic.archive().startOffsets().get(log.index())
+            : log.chain().trimOffset();
+    return OffsetRanges.intersectRanges(
+        ranges,
+        log.dataLosses().stream()
+            .map(DataLoss::ranges)
+            .reduce(
+                OffsetRanges.createRanges(topic.getFirstOffset(), startOffset),
+                OffsetRanges::mergeRanges));
   }
 
   /** Returns the id, positive and below 2^53, under which new objects of {@code log} are stored. */

@@ -13,7 +13,8 @@ import java.util.List;
 /**
  * An operator's decision in {@code epoch} to give up entries.
  *
- * @param resumePosition where the log resumed, or the start of {@code epoch} if it kept its end
+ * @param resumePosition where the log resumed, or the start of {@code epoch} if it kept its end. If
+ *     only request ids were given up, it has {@code epoch} and their first offset.
  * @param ranges the offsets inside the log that were given up; they are never assigned again
  * @param witnessIncarnations the processes whose reports an adoption used. What they sync after a
  *     report never committed.

@@ -230,6 +230,17 @@ public final class LogEditor {
     return addAcceptedLosses(ranges);
   }
 
+  /** Records that the requests of the removed offsets {@code range} can be appended again. */
+  public void recordLostIds(OffsetRange range) {
+    dataLosses.add(
+        new DataLoss(
+            epoch,
+            new LogPosition(epoch, range.fromOffset()),
+            List.of(),
+            List.of(),
+            range.toOffset()));
+  }
+
   public LogEditor addAcceptedLosses(List<OffsetRange> ranges) {
     acceptedLosses = OffsetRanges.mergeRanges(acceptedLosses, ranges);
     return this;

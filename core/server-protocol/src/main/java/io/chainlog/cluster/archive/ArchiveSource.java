@@ -31,10 +31,13 @@ public interface ArchiveSource {
       TimeSearchKey key,
       Consumer<ArchiveResult<Long>> callback);
 
-  /** Finds the offset of a request in {@code range}, or -1. It skips corrupt objects. */
+  /**
+   * Finds the offset of a request. The result is -1 only if intact objects show that it is not in
+   * {@code ranges}. A corrupt object that may have it is a failure that a retry may overcome.
+   */
   void findRequest(
       ArchiveReference log,
-      OffsetRange range,
+      List<OffsetRange> ranges,
       byte[] clientId,
       long requestId,
       Consumer<ArchiveResult<Long>> callback);

@@ -79,6 +79,11 @@ public final class ReferenceLog {
         OffsetRanges.intersectRanges(skippedRanges, OffsetRanges.createRanges(0, offset));
   }
 
+  /** Permits a second entry for each request below {@code offset}. */
+  public void recordLostRequestIds(long offset) {
+    entries.subList(0, findIndex(offset)).forEach(entry -> entriesByKey.remove(entry.key()));
+  }
+
   /** Returns the gap around {@code offset} that a head has appended in place of no entry. */
   public @Nullable OffsetRange findSkippedRange(long offset) {
     return skippedRanges.isEmpty() ? null : OffsetRanges.findRange(skippedRanges, offset);

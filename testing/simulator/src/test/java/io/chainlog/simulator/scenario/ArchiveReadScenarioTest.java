@@ -120,7 +120,7 @@ class ArchiveReadScenarioTest extends ArchivedScenario {
     archiveAndTrim(10);
     archive.close();
     String key = findObjectKey(13);
-    cluster.getBucket().getStore().deleteObject(key);
+    byte[] bytes = cluster.getBucket().getStore().deleteObject(key);
     log.setServedFromArchive(false);
 
     assertThat(readEntry(nodeB, 13)).asString().contains("ARCHIVE_CORRUPT", key + " is missing");
@@ -131,7 +131,19 @@ class ArchiveReadScenarioTest extends ArchivedScenario {
     assertThat(pushes.getLast()).asString().contains("ARCHIVE_CORRUPT", key);
     assertThat(countEntries(pushes)).isEqualTo(13);
     assertThat(readEntry(nodeB, 23)).isInstanceOf(Response.Entries.class);
-    assertThat(waitForResponse(sendAppend(nodeA, 13))).asString().contains("REQUEST_EXPIRED");
+    assertThat(appendEntry(5)).isEqualTo(5);
+    assertThat(
+            waitForResponse(
+                client.sendRequest(
+                    nodeA, id -> new Request.FindRequest(id, LOG_ID, CLIENT_ID, 13))))
+        .asString()
+        .contains("UNAVAILABLE", key + " is missing");
+    List<Response> retry = sendAppend(nodeA, 13);
+    runFor(1_000);
+    assertThat(retry).isEmpty();
+
+    cluster.getBucket().getStore().createObject(key, List.of(bytes));
+    assertThat(appendEntry(13)).isEqualTo(13);
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -174,6 +186,9 @@ class ArchiveReadScenarioTest extends ArchivedScenario {
     assertThat(acceptLostRanges()).isInstanceOf(AdminResponse.Result.class);
     assertRecovery();
     assertThat(log.getLostRanges()).containsExactly(lost);
+    assertThat(waitForResponse(sendAppend(getMembers().getFirst(), 13)))
+        .asString()
+        .contains("REQUEST_EXPIRED");
   }
 
   private void discardEverywhere(OffsetRange range) {

@@ -1,0 +1,76 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.archive.read.ArchiveScanner;
+import io.chainlog.archive.read.ScanRange;
+import io.chainlog.client.LogEntry;
+import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** The replicas lose the request ids of trimmed entries while the archive is removed. */
+class ArchivedRequestIdScenarioTest extends ArchivedScenario {
+  @RepeatedTest(SEED_COUNT)
+  void readsARequestOnceAfterTheSameArchiveIsSetAgain() {
+    archiveAndTrim(10);
+    long trimOffset = getChain().trimOffset();
+    log.setServedFromArchive(false);
+    sendAdminRequest(new AdminRequest.SetArchive(Operator.TOPIC, "", false, false));
+    loseTrimmedRequestIds();
+    assertThat(acceptLoss(true)).asString().contains("can be appended again");
+    assertThat(acceptLoss(false)).isInstanceOf(AdminResponse.Result.class);
+    log.recordLostRequestIds(trimOffset);
+    assertThat(appendEntry(5)).isGreaterThan(trimOffset);
+
+    sendAdminRequest(new AdminRequest.SetArchive(Operator.TOPIC, "s3://simulated", false, false));
+    waitUntil("the archive is complete", archive::isComplete);
+
+    var requestIds = new ArrayList<Long>();
+    var gaps = new ArrayList<OffsetRange>();
+    var visitor =
+        new ArchiveScanner.Visitor() {
+          @Override
+          public boolean visitEntry(LogEntry entry) {
+            return requestIds.add(entry.getRequestId());
+          }
+
+          @Override
+          public void visitGap(long fromOffset, long toOffset) {
+            gaps.add(new OffsetRange(fromOffset, toOffset));
+          }
+        };
+    new ArchiveScanner(archive.openLog(0), ScanRange.ALL, visitor, Runnable::run).scanEntries();
+    assertThat(requestIds).containsExactly(trimOffset, 5L);
+    assertThat(gaps).containsExactly(new OffsetRange(0, trimOffset));
+  }
+
+  /** Leaves only a member that has copied the entries, but not the ids of the trimmed ones. */
+  private void loseTrimmedRequestIds() {
+    nodeC.crashProcess();
+    SimulatedNode nodeD = cluster.addNode();
+    dropMessagesTo(nodeD, PeerMessage.ClientPageReply.class);
+    waitUntil("D is a member", () -> isListedAs(nodeD, ChainMember.State.SYNCING));
+    runFor(2_000);
+    for (SimulatedNode node : List.of(nodeA, nodeB, nodeC)) {
+      node.wipeDisk();
+      node.startProcess();
+      client.closeConnection(node);
+    }
+    runFor(100);
+    network.healNetwork();
+    runFor(8_000);
+  }
+
+  private AdminResponse acceptLoss(boolean isPreview) {
+    return sendAdminRequest(
+        new AdminRequest.AcceptDataLoss(Operator.TOPIC, 0, Long.MAX_VALUE, 0, isPreview));
+  }
+}
