@@ -90,6 +90,23 @@ A truck sent 1 KiB every 10 s over 64 logs, with TLS. The figures are TCP payloa
 On separate machines at 21,000/s, after the first corrections, a frozen gateway still cost single devices 2.0 and 3.5 s (p99 75 and 618 ms, one run each). A pause during a rebalance did not reproduce that in
 the simulator, but a slow append before a reconnection did: the client took the silence for the same queue. It now opens its spare whenever an append is late. That was not measured on those machines.
 
+## Waits of 1 to 2 s at a frozen gateway
+
+After those corrections, two of three runs on separate machines still had single waits of 1.8 s. I suspected reconnects, as everyone did. But the timelines had
+them only in the first two seconds of the freeze, and a quiet local run with 25 reconnects/s had 266 ms. What those machines had was noise. With twelve pauses of 120 ms of random gateways
+before the freeze, 14 of 30 simulated seeds failed, with 0.5 to 1.1 s or with appends that had no result after 1.3 s.
+
+| Cause | Change |
+| --- | --- |
+| A gateway takes a device over at most once a second. After a false suspicion it refused the real takeover, and the device's reports at doubling intervals asked again only at 1.8 s. | A late report for a healthy log lifts that limit. Gateways that only suspect each other cause no such report. |
+| Only the gateway that answered got the new epoch, so the other planned from an old assignment. | The client replaces a held poll whose epoch is old. |
+| The wait before the spare's handshake had a factor of 1 to 2, so up to 212 ms. | None behind gateways |
+| After a slow append, the first report waited up to 500 ms, so only the idle probe found the freeze: 494 to 569 ms in 2 of 8 or 10 seeds. | The first report follows 50 to 100 ms of silence of the connection. A gateway that answers for other logs causes none before 500 ms. |
+| A direct client that reconnected to a frozen head after a slow append waited 3,458 ms. | A queue of appends no longer explains a silent handshake. |
+
+The first three were made together, after which 14 of 14 seeds passed. I did not measure them apart.
+Current polls then let both gateways take a slow upload from each other, six times. So the client divides the wait that it reports by four for each resend.
+
 ## Not built
 
 - A gateway reads from a random follower, whatever its site.

@@ -125,6 +125,10 @@ final class RouteAnnouncer {
     if (watcher == null) {
       return;
     }
+    if (isLogHealthy) {
+      // Gateways that only suspect each other cause no late append, so this move undoes none.
+      watcher.takeoverMoveCount = -1;
+    }
     answerPolls(watcher, planner::planRepair);
     long minWaitMs = report.isConnected() ? watcher.takeoverWaitMs : UNCONNECTED_TAKEOVER_WAIT_MS;
     if (isLogHealthy && report.waitedMs() >= minWaitMs) {

@@ -147,7 +147,10 @@ final class AppendStream extends PendingOperation {
     }
     if (session != null) {
       delayNanos = Math.min(delayNanos, session.getBackoffNanos(nowNanos));
-      delayNanos = Math.min(delayNanos, reporter.reportIfLate(session, waitedNanos, nowNanos));
+      delayNanos =
+          Math.min(
+              delayNanos,
+              reporter.reportIfLate(session, waitedNanos, oldest.attemptCount, nowNanos));
     }
     return retryNanos - nowNanos > 0 ? Math.min(delayNanos, retryNanos - nowNanos) : delayNanos;
   }

@@ -12,6 +12,8 @@ final class LatenessReporter {
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
 
+  private static final int MAX_WAIT_QUADRUPLINGS = 3;
+
   /** A wait that a queue explains is reported this often, because a narrow link is a queue too. */
   private static final long QUEUE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
 
@@ -35,8 +37,12 @@ final class LatenessReporter {
     reportedWaitNanos = 0;
   }
 
-  /** Returns the nanoseconds until the next report may be due. */
-  long reportIfLate(EndpointSession head, long waitedNanos, long nowNanos) {
+  /**
+   * Returns the nanoseconds until the next report may be due.
+   *
+   * @param attemptCount how often the oldest append was sent
+   */
+  long reportIfLate(EndpointSession head, long waitedNanos, int attemptCount, long nowNanos) {
     long lateNanos = RouteWatch.computeLateNanos(head.getRoundTrips());
     long propagationNanos = head.isReady() ? head.getRoundTrips().getMinNanos() : 0;
     long dueNanos =
@@ -51,10 +57,26 @@ final class LatenessReporter {
             isQueueReportDue
                 ? Math.min(expectedNanos, propagationNanos + MAX_DELAY_NANOS)
                 : expectedNanos);
-    if (waitedNanos < dueNanos) {
-      return dueNanos - waitedNanos;
+    long remainingNanos = dueNanos - waitedNanos;
+    if (routeWatch.getLog().isGatewayRoute() && reportedWaitNanos == 0) {
+      // A gateway that answers for other logs is not frozen, and a silent one may be.
+      long silenceNanos =
+          head.isReady() ? Math.min(waitedNanos, head.getSilenceNanos(nowNanos)) : waitedNanos;
+      long limitNanos = isQueueReportDue || !head.isReady() ? lateNanos : dueNanos;
+      remainingNanos =
+          Math.min(
+              Math.min(dueNanos, limitNanos) - silenceNanos,
+              Math.max(dueNanos, MAX_DELAY_NANOS) - waitedNanos);
     }
-    if (!routeWatch.reportHead(head, logId, waitedNanos - propagationNanos)) {
+    if (remainingNanos > 0) {
+      return remainingNanos;
+    }
+    long excessNanos = waitedNanos - propagationNanos;
+    if (routeWatch.getLog().isGatewayRoute() && head.isReady()) {
+      // A long wait moves the device, which restarts a slow upload. So each attempt gets longer.
+      excessNanos >>= 2 * Math.max(0, Math.min(attemptCount - 1, MAX_WAIT_QUADRUPLINGS));
+    }
+    if (!routeWatch.reportHead(head, logId, excessNanos)) {
       return lateNanos / 2;
     }
     reportedWaitNanos = waitedNanos;

@@ -16,6 +16,9 @@ final class RoutePoll extends PendingOperation implements ResponseHandler {
   /** 0 unless the node holds this poll. */
   private int correlationId;
 
+  /** The epoch that the held poll names. */
+  private long heldEpoch;
+
   private int refusalCount;
   private long retryNanos;
   private boolean isRequested;
@@ -39,8 +42,14 @@ final class RoutePoll extends PendingOperation implements ResponseHandler {
     return !isHeld() && (refusalCount > 0 || session.getHistory().hasHandshakeFailed());
   }
 
-  /** Sends the poll unless the node holds it or has refused it recently. Connects if necessary. */
+  /**
+   * Sends the poll unless the node holds it or has refused it recently. Connects if necessary. A
+   * gateway learns the client's route only from the poll, so an outdated one is replaced.
+   */
   void ensureSent(long nowNanos) {
+    if (isHeld() && watch.getLog().isGatewayRoute() && heldEpoch != watch.getLog().getEpoch()) {
+      cancelPoll();
+    }
     if (!isHeld() && (refusalCount == 0 || nowNanos - retryNanos >= 0)) {
       isRequested = true;
       if (session.ensureReady(this, nowNanos)) {
@@ -63,6 +72,7 @@ final class RoutePoll extends PendingOperation implements ResponseHandler {
   long advanceState(long nowNanos) {
     if (isRequested && !isHeld() && session.isReady() && watch.getLog().isResolved()) {
       correlationId = session.addHandler(this, nowNanos);
+      heldEpoch = watch.getLog().getEpoch();
       session.sendRequest(watch.createRequest(correlationId));
     }
     isRequested = false;

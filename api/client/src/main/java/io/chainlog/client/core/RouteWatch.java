@@ -107,15 +107,18 @@ final class RouteWatch {
       scheduleIdleCheck();
     }
     followHead(nowNanos);
-    long lateNanos = (long) (computeLateNanos(context.roundTrips) * jitterFactor);
+    // The devices of a gateway have their spares all over the others, and need no spreading.
+    long lateNanos =
+        (long) (computeLateNanos(context.roundTrips) * (log.isGatewayRoute() ? 1 : jitterFactor));
     if (waitedNanos >= lateNanos) {
       sendStandbyPolls(false, nowNanos);
     }
     // The wait before a lost connection belongs to an outage, which its replacement may end.
     long overdueNanos = hasLostHead ? Math.min(waitedNanos, nowNanos - headLossNanos) : waitedNanos;
     boolean hadOutage = waitedNanos - overdueNanos >= BACKLOG_NANOS;
-    // Only the spare can end the wait at a frozen gateway, however slow earlier appends were.
-    if (!log.isGatewayRoute()) {
+    // Only the spare can end the wait at a frozen gateway, however slow earlier appends were. A
+    // head's queue of appends does not explain a silent handshake either.
+    if (!log.isGatewayRoute() && (hadOutage || isForReads || !isConnectingToHead())) {
       overdueNanos -= (long) (getExpectedWaitNanos(nowNanos) * jitterFactor);
     }
     // A client needs its spare gateway anyway, and no backlog of a chain depends on that handshake.
@@ -215,7 +218,7 @@ final class RouteWatch {
     long nowNanos = context.getNowNanos();
     followHead(nowNanos);
     boolean isNewHead = hasHeadChanged && nowNanos - headChangeNanos < BACKLOG_NANOS;
-    if (isForReads || !isNewHead) {
+    if (isForReads || !isNewHead || log.isGatewayRoute()) {
       sendStandbyPolls(isHeadStopping, nowNanos);
       // A former member still announces changes until its replacement is connected.
       polls.stream()

@@ -106,6 +106,21 @@ class ReconnectStormTest {
   }
 
   @Test
+  void leavesAFrozenHeadSoonAfterAReconnectionThatFollowsASlowAppend() {
+    waitInQueue(1, 900);
+    network.handshakeQueueNanos = MILLISECONDS.toNanos(60_000);
+    network.cluster.getMembers().forEach(network::resetConnections);
+    network.scheduler.advanceMillis(100);
+    var result = appendText(devices.get(0), 2, "p");
+    network.scheduler.advanceMillis(10);
+    network.handshakeQueueNanos = 0;
+    network.cluster.startEpoch(List.of(SimulatedNetwork.MIDDLE, SimulatedNetwork.TAIL), true);
+
+    assertThat(network.scheduler.runUntil(result::isDone)).isLessThan(300);
+    assertThat(result.join().isAcknowledged()).isTrue();
+  }
+
+  @Test
   void sendsAlmostNothingElseDuringWaitsThatAQueueExplains() {
     waitInQueue(1, 1500);
     network.cluster.received.clear();

@@ -91,6 +91,12 @@ public final class Fleet {
     submitAppend(devices.get(index));
   }
 
+  /** From now on, breaks the connections of one random device at each interval. */
+  public void startReconnects(long intervalMs) {
+    loop.drawElement(machines).resetAllConnections();
+    loop.schedule(EventLoop.convertMillis(intervalMs), () -> startReconnects(intervalMs));
+  }
+
   private void scheduleAppend(int appendsPerSecond, long endNanos) {
     long gapNanos = (long) (loop.getRandom().nextExponential() * 1e9 / appendsPerSecond);
     if (loop.getNowNanos() + gapNanos < endNanos) {

@@ -14,6 +14,7 @@ import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.invariant.PromiseViolationError;
 import io.chainlog.simulator.invariant.ReferenceLog;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 
 /** An application that follows one log from offset 0 and must get every entry once, in order. */
 final class TailingReader implements SubscriptionListener {
@@ -34,8 +35,21 @@ final class TailingReader implements SubscriptionListener {
     this.log = cluster.getChecker().getLog(cluster.getChains().get(logIndex).logId());
   }
 
+  /** The lookup of a topic has the request timeout. The subscription must outlast every fault. */
   void startReading() {
-    client.subscribe(logName, StartPosition.atOffset(nextOffset), this);
+    var _ =
+        client
+            .getLogCount(logName.topic())
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure == null) {
+                    client.subscribe(logName, StartPosition.atOffset(nextOffset), this);
+                  } else if (ChainlogException.findErrorCode(failure) == ErrorCode.UNAVAILABLE) {
+                    cluster.getLoop().schedule(0, this::startReading);
+                  } else {
+                    handleError((ChainlogException) Objects.requireNonNull(failure.getCause()));
+                  }
+                });
   }
 
   void expectDeletedTopic() {

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.RepeatedTest;
 
 /** The waits and the traffic of devices that use gateways, in simulated time. */
 class GatewayFailoverScenarioTest extends GatewayScenario {
-  private static final int LOAD_SEED_COUNT = 1;
+  private static final int LOAD_SEED_COUNT = 2;
   private static final int DEVICE_COUNT = 60;
   private static final int GATEWAY_COUNT = 4;
   private static final int APPENDS_PER_SECOND = 400;
@@ -150,6 +150,20 @@ class GatewayFailoverScenarioTest extends GatewayScenario {
         };
 
     runFault(fault, MAX_WAIT_MS);
+  }
+
+  @RepeatedTest(4)
+  void movesTheDevicesOfAPausedGatewayAfterFalseSuspicions() {
+    startFleet();
+    fleet.startReconnects(200);
+    for (int round = 0; round < 12; round++) {
+      SimulatedGateway paused = loop.drawElement(cluster.getGateways());
+      paused.pauseProcess();
+      loop.schedule(EventLoop.convertMillis(120), paused::resumeProcess);
+      fleet.runLoad(APPENDS_PER_SECOND / 2, 200 + loop.getRandom().nextInt(2_500));
+    }
+
+    runFault(gateway::pauseProcess, MAX_WAIT_MS);
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
