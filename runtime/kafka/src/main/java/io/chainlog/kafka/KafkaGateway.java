@@ -2,6 +2,8 @@ package io.chainlog.kafka;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.cluster.memory.MemoryBudget;
+import io.chainlog.kafka.admin.ConfigApis;
+import io.chainlog.kafka.admin.DeleteRecordsApi;
 import io.chainlog.kafka.admin.MetadataApi;
 import io.chainlog.kafka.admin.TopicAdmin;
 import io.chainlog.kafka.admin.TopicApis;
@@ -31,14 +33,20 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeAclsRequestData;
+import org.apache.kafka.common.message.DescribeAclsResponseData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
@@ -89,7 +97,7 @@ public final class KafkaGateway implements AutoCloseable {
     var apis = new ApiTable();
     var topicAdmin = new TopicAdmin(cluster, adminRelay);
     addDataApis(apis);
-    addTopicApis(apis, new TopicApis(topicAdmin));
+    addTopicApis(apis, topicAdmin);
     addGroupApis(apis, new GroupCoordinator(cluster, topicAdmin, metrics));
     var scheduler =
         new ProduceScheduler(cluster.loop(), produceMemory, ProduceApi::estimateEntryBytes);
@@ -141,14 +149,17 @@ public final class KafkaGateway implements AutoCloseable {
         new LeaderEpochApi(cluster)::findEndOffsets);
   }
 
-  private void addTopicApis(ApiTable apis, TopicApis topics) {
+  private void addTopicApis(ApiTable apis, TopicAdmin admin) {
+    var topics = new TopicApis(admin);
+    var metadata = new MetadataApi(cluster);
     // librdkafka accepts fewer partitions of a re-created topic only with the ids of version 10.
+    apis.addApi(ApiKeys.METADATA, 0, 12, MetadataRequestData.class, metadata::describeCluster);
     apis.addApi(
-        ApiKeys.METADATA,
+        ApiKeys.DESCRIBE_CLUSTER,
         0,
-        12,
-        MetadataRequestData.class,
-        new MetadataApi(cluster)::describeCluster);
+        2,
+        DescribeClusterRequestData.class,
+        metadata::describeBrokers);
     apis.addApi(ApiKeys.CREATE_TOPICS, 2, 4, CreateTopicsRequestData.class, topics::createTopics);
     apis.addApi(ApiKeys.DELETE_TOPICS, 1, 5, DeleteTopicsRequestData.class, topics::deleteTopics);
     apis.addApi(
@@ -156,7 +167,37 @@ public final class KafkaGateway implements AutoCloseable {
         1,
         2,
         DescribeConfigsRequestData.class,
-        TopicApis::describeConfigs);
+        ConfigApis::describeConfigs);
+    apis.addApi(
+        ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+        0,
+        1,
+        IncrementalAlterConfigsRequestData.class,
+        new ConfigApis(admin)::alterConfigs);
+    apis.addApi(
+        ApiKeys.DELETE_RECORDS,
+        0,
+        2,
+        DeleteRecordsRequestData.class,
+        new DeleteRecordsApi(cluster, admin)::deleteRecords);
+    apis.addApi(
+        ApiKeys.CREATE_PARTITIONS,
+        0,
+        3,
+        CreatePartitionsRequestData.class,
+        (_, request) -> TopicApis.refusePartitions(request));
+    // With this answer, MirrorMaker and consoles continue without ACLs.
+    apis.addApi(
+        ApiKeys.DESCRIBE_ACLS,
+        1,
+        3,
+        DescribeAclsRequestData.class,
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                new DescribeAclsResponseData()
+                    .setErrorCode(Errors.SECURITY_DISABLED.code())
+                    .setErrorMessage(
+                        "chainlog has no ACLs; each credential states its permissions")));
   }
 
   private void addGroupApis(ApiTable apis, GroupCoordinator coordinator) {
@@ -188,7 +229,8 @@ public final class KafkaGateway implements AutoCloseable {
                     .setErrorMessage("chainlog needs group.protocol=classic")));
     apis.addApi(ApiKeys.LIST_GROUPS, 0, 4, ListGroupsRequestData.class, coordinator::listGroups);
     apis.addApi(ApiKeys.OFFSET_COMMIT, 2, 7, OffsetCommitRequestData.class, offsets::commitOffsets);
-    apis.addApi(ApiKeys.OFFSET_FETCH, 1, 5, OffsetFetchRequestData.class, offsets::fetchOffsets);
+    // Without transactions every offset is stable, as version 7 may require.
+    apis.addApi(ApiKeys.OFFSET_FETCH, 1, 7, OffsetFetchRequestData.class, offsets::fetchOffsets);
     var deletions = new DeletionApis(coordinator);
     apis.addApi(
         ApiKeys.DELETE_GROUPS, 0, 2, DeleteGroupsRequestData.class, deletions::deleteGroups);

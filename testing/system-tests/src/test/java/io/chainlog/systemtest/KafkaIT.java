@@ -186,7 +186,7 @@ final class KafkaIT {
         .hasMessageContainingAll("partition 1, not 0", "partitioner.class");
     try (var producer = createProducer(Map.of("transactional.id", "t"))) {
       assertThatThrownBy(producer::initTransactions)
-          .hasStackTraceContaining("TransactionalIdAuthorization");
+          .hasStackTraceContaining("chainlog does not support transactions");
     }
     try (var consumer = createConsumer(Map.of("group.protocol", "consumer"))) {
       consumer.subscribe(List.of(PARTITION.topic()));

@@ -16,7 +16,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
@@ -76,6 +80,35 @@ public final class MetadataApi {
                                   exchange, request, selection.view(), selection.leader()))
                   : CompletableFuture.completedFuture(
                       createResponse(exchange, request, view, /* singleLeader= */ null));
+            });
+  }
+
+  /** DescribeCluster. Permissions are not Kafka's operations, so it reports none. */
+  public CompletableFuture<DescribeClusterResponseData> describeBrokers(
+      KafkaExchange exchange, DescribeClusterRequestData request) {
+    var response = new DescribeClusterResponseData();
+    if (request.endpointType() != EndpointType.BROKER.id()) {
+      return CompletableFuture.completedFuture(
+          response
+              .setErrorCode(Errors.MISMATCHED_ENDPOINT_TYPE.code())
+              .setErrorMessage("the controllers do not speak Kafka's protocol"));
+    }
+    return describeCluster(exchange, new MetadataRequestData())
+        .thenApply(
+            metadata -> {
+              for (MetadataResponseBroker broker : metadata.brokers()) {
+                response
+                    .brokers()
+                    .add(
+                        new DescribeClusterBroker()
+                            .setBrokerId(broker.nodeId())
+                            .setHost(broker.host())
+                            .setPort(broker.port())
+                            .setRack(broker.rack()));
+              }
+              return response
+                  .setClusterId(metadata.clusterId())
+                  .setControllerId(metadata.controllerId());
             });
   }
 

@@ -1,5 +1,6 @@
 package io.chainlog.kafka.admin;
 
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -12,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Creates and deletes topics through the controllers, and waits until this node has the change. */
+/** Changes topics through the controllers, and waits until this node has the change. */
 public final class TopicAdmin {
   private static final int DEFAULT_CHAIN_LENGTH = 3;
   private static final int DEFAULT_MIN_CHAIN_LENGTH = 2;
@@ -118,6 +119,24 @@ public final class TopicAdmin {
   CompletableFuture<ClusterView> deleteTopic(String token, String name) {
     return applyChange(
         token, new AdminRequest.DeleteTopic(name, false), view -> view.findTopic(name) == null);
+  }
+
+  CompletableFuture<ClusterView> configureTopic(String token, AdminRequest.ConfigureTopic request) {
+    return applyChange(token, request, view -> request.preview() || isApplied(request, view));
+  }
+
+  /** A trim needs no condition: its repetition changes nothing, and no offset is used again. */
+  CompletableFuture<?> deleteRecords(String token, AdminRequest.DeleteRecords request) {
+    return sendRequest(token, AdminJson.encodeJson(request), AdminResponse.Result.class);
+  }
+
+  private static boolean isApplied(AdminRequest.ConfigureTopic request, ClusterView view) {
+    TopicDescriptor topic = view.findTopic(request.topic());
+    return topic == null
+        || (topic.config().applyChanges(request.changes()).equals(topic.config())
+            && (request.retentionBytes() == null
+                || request.retentionBytes() == topic.retentionBytes())
+            && (request.retentionMs() == null || request.retentionMs() == topic.retentionMs()));
   }
 
   private CompletableFuture<ClusterView> applyChange(

@@ -2,12 +2,14 @@ package io.chainlog.kafka.data;
 
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.TopicSetting;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.TopicNames;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -28,6 +30,9 @@ public final class ProducePolicy {
    * state which it makes. The client id is the only text of its choice in every request.
    */
   private static final String AWAITED_SENDS_MARKER = "awaits-sends";
+
+  /** Kafka Connect gives the producers of its tasks such client ids. */
+  private static final Pattern CONNECT_CLIENT_ID = Pattern.compile("connector-(dlq-)?producer-");
 
   private enum Cause {
     NO_IDEMPOTENCE,
@@ -54,10 +59,13 @@ public final class ProducePolicy {
   /** Throws {@link ApiException} unless the producer of {@code batch} may retry it safely. */
   KeyChecker checkProducer(
       KafkaExchange exchange, DefaultRecordBatch batch, TopicDescriptor topic, int partition) {
-    if (!batch.hasProducerId() && !allowsNonIdempotent) {
+    if (!batch.hasProducerId()
+        && !allowsNonIdempotent
+        && !isAllowed(TopicSetting.ALLOW_NON_IDEMPOTENT, topic, exchange.getClientId())) {
       throw createRefusal(
           Cause.NO_IDEMPOTENCE,
-          "a retry could duplicate or reorder records; set enable.idempotence=true in the producer, or kafka-allow-non-idempotent=true on the nodes");
+          "a retry could duplicate or reorder records; set enable.idempotence=true in the producer, or "
+              + formatAdvice(TopicSetting.ALLOW_NON_IDEMPOTENT, topic));
     }
     boolean rebuildsRetries =
         batch.hasProducerId()
@@ -69,21 +77,34 @@ public final class ProducePolicy {
               .formatted(topic.name(), AWAITED_SENDS_MARKER));
     }
     boolean needsKey = rebuildsRetries && topic.logIds().size() > 1;
+    boolean checksPartition =
+        !isAllowed(TopicSetting.ALLOW_ANY_PARTITION, topic, exchange.getClientId());
+    long maxBatchBytes = topic.config().getNumber(TopicSetting.MAX_MESSAGE_BYTES);
     return key -> {
+      if (batch.sizeInBytes() > maxBatchBytes) {
+        throw Errors.MESSAGE_TOO_LARGE.exception(
+            "batchBytes=%d exceeds max.message.bytes=%d of topic %s"
+                .formatted(batch.sizeInBytes(), maxBatchBytes, topic.name()));
+      }
       if (key == null && needsKey) {
         throw createRefusal(
             Cause.MISSING_KEY,
             "kafkajs retries a record without a key in another partition of topic %s, which stores it twice; give each record a key, which may be empty"
                 .formatted(topic.name()));
       }
-      checkPartition(topic, partition, key);
+      if (checksPartition) {
+        checkPartition(topic, partition, key);
+      }
     };
   }
 
   /** Returns the partition that takes a record which a client has sent to {@code partition}. */
   int selectPartition(TopicDescriptor topic, int partition, byte @Nullable [] key) {
     // Clients place an empty key in any partition.
-    return allowsAnyPartition || key == null || key.length == 0
+    return allowsAnyPartition
+            || isAllowed(TopicSetting.ALLOW_ANY_PARTITION, topic, /* clientId= */ "")
+            || key == null
+            || key.length == 0
         ? partition
         : topic.keyHash().selectLogIndex(key, topic.logIds().size());
   }
@@ -111,14 +132,26 @@ public final class ProducePolicy {
           };
       throw createRefusal(
           Cause.WRONG_PARTITION,
-          "topic %s has key.hash=%s, which maps this key to partition %d, not %d; %s, or set kafka-allow-any-partition=true on the nodes"
+          "topic %s has key.hash=%s, which maps this key to partition %d, not %d; %s, or %s"
               .formatted(
                   topic.name(),
                   topic.keyHash().getSettingValue(),
                   expectedPartition,
                   partition,
-                  setting));
+                  setting,
+                  formatAdvice(TopicSetting.ALLOW_ANY_PARTITION, topic)));
     }
+  }
+
+  private static boolean isAllowed(TopicSetting setting, TopicDescriptor topic, String clientId) {
+    String scope = topic.config().getValue(setting);
+    return scope.equals(TopicSetting.CONNECT_SCOPE)
+        ? CONNECT_CLIENT_ID.matcher(clientId).lookingAt()
+        : Boolean.parseBoolean(scope);
+  }
+
+  private static String formatAdvice(TopicSetting setting, TopicDescriptor topic) {
+    return "run: chainlog topic set-config %s %s=true".formatted(topic.name(), setting.getKey());
   }
 
   private ApiException createRefusal(Cause cause, String message) {

@@ -157,9 +157,11 @@ public final class GroupCoordinator {
     return Results.callAsync(
             () -> {
               if (request.keyType() != GROUP_KEY_TYPE) {
-                // librdkafka retries every other code until its timeout.
-                throw Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.exception(
-                    "chainlog does not support transactions; remove transactional.id");
+                throw (exchange.getProfile().reportsCoordinatorErrors()
+                        ? Errors.UNSUPPORTED_VERSION
+                        : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED)
+                    .exception(
+                        "chainlog does not support transactions; remove transactional.id, or select at-least-once delivery");
               }
               checkAccess(exchange, request.key());
               return confirmView(exchange.getView()).thenCompose(this::ensureCheckpointTopic);

@@ -127,6 +127,14 @@ public final class ClientProfile {
     return VALIDATING_LIBRDKAFKA.matcher(softwareName + "-" + softwareVersion).find();
   }
 
+  /**
+   * Returns whether any error of FindCoordinator ends a transactional producer with its message.
+   * librdkafka retries all but a failed authorization, whose message Java's client omits.
+   */
+  public boolean reportsCoordinatorErrors() {
+    return isJava();
+  }
+
   private boolean mayBeKafkaJs() {
     return apiVersionsVersion == KAFKA_JS_API_VERSIONS_VERSION || !hasNegotiatedVersions();
   }
