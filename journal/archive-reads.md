@@ -46,5 +46,5 @@ One run on 32 cores is in docs/performance.md. It misses 400 MB/s and 80% of the
 
 ## Not done
 
-The ids of a lost chain come from whole blocks; the id pages would read about 1% of that. An adoption that loses an end hides the archived entries instead of recovering them.
+The ids of a lost chain come from whole blocks; the id pages would read about 1% of that. 
 Copies reserve no space for an outage of the store.

@@ -3,6 +3,7 @@ package io.chainlog.controller;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.admin.Adoption;
+import io.chainlog.controller.admin.ArchiveRecovery;
 import io.chainlog.controller.admin.TablePropagation;
 import io.chainlog.controller.planning.Balancer;
 import io.chainlog.controller.planning.ChainView;
@@ -310,6 +311,10 @@ final class Reconciler {
     }
     if (SuccessionRule.awaitsCatalog(view)) {
       requestCatalog(view);
+    }
+    Change.PutLog extension = ArchiveRecovery.planExtension(view);
+    if (extension != null) {
+      return extension;
     }
     LogPlanner.Plan plan = LogPlanner.planLog(view, placement);
     if (plan.settled()) {

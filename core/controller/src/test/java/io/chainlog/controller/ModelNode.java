@@ -417,7 +417,8 @@ final class ModelNode implements PollConnection {
                     replica.position,
                     false,
                     comparedHolders,
-                    List.of())));
+                    List.of(),
+                    null)));
     var descriptor =
         new NodeDescriptor(
             identity, host + ":1", host + ":2", "", hostLabel, rack, "", directoryFingerprint, "");

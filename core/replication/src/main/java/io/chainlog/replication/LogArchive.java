@@ -1,5 +1,6 @@
 package io.chainlog.replication;
 
+import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
@@ -8,6 +9,7 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.cluster.archive.ArchiveResult;
 import io.chainlog.cluster.archive.ArchiveSource;
+import io.chainlog.cluster.archive.EndQuery;
 import io.chainlog.cluster.archive.TimeSearchKey;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.LogStore;
@@ -66,6 +68,10 @@ public final class LogArchive {
                 result ->
                     callback.accept(
                         result.mapValue(offset -> offset < range.toOffset() ? offset : -1))));
+  }
+
+  public void findEnd(EndQuery query, Consumer<ArchiveResult<ArchiveEnd>> callback) {
+    callSource(callback, reference -> source.findEnd(reference, query, callback));
   }
 
   public void findObjectStart(OffsetRange range, Consumer<ArchiveResult<Long>> callback) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param archiveHistoryId the last history that an archiver has verified, or 0
  * @param archivePosition the marker to which the reference of a fenced epoch extends its log from
  *     the archive
+ * @param archiveSearch present from a lost end until a later epoch has become active
  */
 public record RepairOrders(
     @JsonProperty(defaultValue = "[]") List<DeletionOrder> deletions,
@@ -25,9 +26,10 @@ public record RepairOrders(
     @JsonProperty(defaultValue = "false") boolean outOfSpace,
     @JsonProperty(defaultValue = "[]") List<OffsetRange> acceptedLosses,
     @SinceVersion(ClusterVersion.RELEASE_1_2) long archiveHistoryId,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable LogPosition archivePosition) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable LogPosition archivePosition,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable ArchiveSearch archiveSearch) {
   public static final RepairOrders NONE =
-      new RepairOrders(List.of(), List.of(), List.of(), false, List.of(), 0, null);
+      new RepairOrders(List.of(), List.of(), List.of(), false, List.of(), 0, null, null);
 
   /** The node copies no entry below {@code fromOffset}. */
   public record CopyRestriction(String nodeId, long fromOffset) {}

@@ -3,6 +3,7 @@ package io.chainlog.cluster;
 import io.chainlog.cluster.wire.SinceVersion;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one replica, whether or not it is in the chain.
@@ -25,6 +26,7 @@ import java.util.List;
  * @param hasSuspectFiles whether a file that it could not read may hold one of its missing ranges
  * @param comparedHolders while its copy has no source: the holders that have reported their ranges
  * @param heaviestSenders from a head: its heavy and its throttled senders
+ * @param archiveEnd from a reference: the result of the {@link ArchiveSearch} in {@code epoch}
  */
 public record ReplicaReport(
     int logId,
@@ -49,7 +51,8 @@ public record ReplicaReport(
     LogPosition endPosition,
     boolean hasSuspectFiles,
     List<NodeIdentity> comparedHolders,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) List<SenderRate> heaviestSenders) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) List<SenderRate> heaviestSenders,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable ArchiveEnd archiveEnd) {
 
   /** The longest {@code missingRanges}. */
   public static final int MAX_RANGE_COUNT = 128;

@@ -30,6 +30,7 @@ public record ObjectFooter(
     List<LogPosition> epochs,
     List<ObjectSection> keyPages,
     List<RequestIdPage> requestIdPages) {
+  public static final long UNKNOWN_TRIM_OFFSET = -1;
 
   /** A page of the {@link RequestIdRun}, with its first row. */
   public record RequestIdPage(ByteBuffer clientId, long requestId, ObjectSection section) {}
@@ -49,6 +50,15 @@ public record ObjectFooter(
   /** Returns the block with {@code offset}, which is inside the object. */
   public EntryBlock findBlock(long offset) {
     return blocks.stream().filter(block -> block.endOffset() > offset).findFirst().orElseThrow();
+  }
+
+  /** Returns the epoch of the entry at {@code offset}, which is inside the object. */
+  public long findEpoch(long offset) {
+    return epochs.stream()
+        .filter(start -> start.offset() <= offset)
+        .mapToLong(LogPosition::epoch)
+        .max()
+        .orElseThrow();
   }
 
   /** Returns the sections after the blocks, in their stored order. */

@@ -65,7 +65,7 @@ public final class HistorySelector {
         : Optional.of(ArchivedLog.openHistory(store, location, id));
   }
 
-  private static boolean containsLastEntry(ArchivedLog log, ArchivedLog other) {
+  static boolean containsLastEntry(ArchivedLog log, ArchivedLog other) {
     ObjectName name = other.findOwnName(Long.MAX_VALUE);
     if (name == null || log.forksFrom(name.historyId(), name.firstOffset())) {
       return true;

@@ -3,16 +3,19 @@ package io.chainlog.archive.serve;
 import io.chainlog.archive.format.ArchiveObject;
 import io.chainlog.archive.format.EntryBlock;
 import io.chainlog.archive.format.LogLocation;
+import io.chainlog.archive.read.ArchiveEnds;
 import io.chainlog.archive.read.ArchivedLog;
 import io.chainlog.archive.read.HistorySelector;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.store.ObjectStoreException;
+import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.cluster.archive.ArchiveResult;
 import io.chainlog.cluster.archive.ArchiveSource;
+import io.chainlog.cluster.archive.EndQuery;
 import io.chainlog.cluster.archive.TimeSearchKey;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Scheduler;
@@ -45,12 +48,15 @@ public final class ArchiveReader implements ArchiveSource {
 
   private record Position(ArchiveReference log, long offset) {}
 
+  private record EndSearch(ArchiveReference log, EndQuery query) {}
+
   private record Search(ArchiveReference log, OffsetRange range, @Nullable TimeSearchKey time) {}
 
   private final ResultCache<Position, LinkedObject> objects;
   private final ResultCache<Position, List<RecordBatch>> runs;
   private final ResultCache<Search, Long> offsetSearches;
   private final ResultCache<Search, List<LogPosition>> epochSearches;
+  private final ResultCache<EndSearch, ArchiveEnd> endSearches;
   private final RequestSearch requestSearch;
   private final long maxPrefetchBytes;
 
@@ -69,6 +75,9 @@ public final class ArchiveReader implements ArchiveSource {
         ResultCache.createSearchCache(
             executor, scheduler, MAX_RUNNING_SEARCH_COUNT, MAX_SEARCH_RESULT_COUNT);
     requestSearch = new RequestSearch(executor, scheduler, this::findLogOpener);
+    endSearches =
+        ResultCache.createSearchCache(
+            executor, scheduler, MAX_RUNNING_SEARCH_COUNT, MAX_SEARCH_RESULT_COUNT);
     maxPrefetchBytes = maxBytes / 2;
   }
 
@@ -135,6 +144,19 @@ public final class ArchiveReader implements ArchiveSource {
     epochSearches.requestResult(
         createSearchTask(
             new Search(log, range, null), archive -> IndexSearches.listEpochs(archive, range)),
+        callback);
+  }
+
+  @Override
+  public void findEnd(
+      ArchiveReference log, EndQuery query, Consumer<ArchiveResult<ArchiveEnd>> callback) {
+    var location = new LogLocation(log.topic(), log.topicId(), log.logIndex());
+    endSearches.requestResult(
+        new ResultCache.Task<>(
+            new EndSearch(log, query),
+            log.url(),
+            1,
+            store -> ArchiveEnds.findContinuation(store, location, log.historyId(), query)),
         callback);
   }
 

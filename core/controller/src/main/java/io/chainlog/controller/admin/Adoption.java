@@ -43,7 +43,7 @@ public final class Adoption {
    * A node that is lost or unknown may return with a higher version or epoch than any that polls.
    * Its replicas must then rank below those that have committed entries since.
    */
-  private static final long SKIPPED_NUMBER_COUNT = 1_000_000;
+  static final long SKIPPED_NUMBER_COUNT = 1_000_000;
 
   /** Such a node may also hold logs that no other node knows. */
   static final int SKIPPED_LOG_ID_COUNT = 16_384;
@@ -306,7 +306,10 @@ public final class Adoption {
         commitOffset = Math.min(commitOffset, loss.resumePosition().offset());
       }
       losses.removeIf(
-          other -> other.epoch() == loss.epoch() && other.ranges().equals(loss.ranges()));
+          other ->
+              other.epoch() == loss.epoch()
+                  && other.ranges().equals(loss.ranges())
+                  && other.gapEndOffset() == loss.gapEndOffset());
       losses.add(
           new DataLoss(
               loss.epoch(), loss.resumePosition(), loss.ranges(), List.of(), loss.gapEndOffset()));
@@ -367,6 +370,15 @@ public final class Adoption {
               .formatted(
                   log.formatName(), DataLossEffects.describeGap(topic, log.index(), gapEndOffset)));
     }
+    // Restarted disks may all be from a backup, which only the archive can show. An earlier
+    // adoption may not have finished its search.
+    if (topic.archive().isEnabled()
+        && (gapEndOffset > 0
+            || losses.stream().filter(Adoption::isUndecided).count() > 1
+            || witnesses.values().stream().allMatch(report -> report.epoch() == 0))) {
+      log = ArchiveRecovery.orderSearch(topic, log, lastEpoch + 1);
+      effects.add(ArchiveRecovery.describeSearch(topic, log));
+    }
     changes.add(new Change.PutLog(log, state.hasLog(logId) ? CAUSE : null));
     changes.add(new Change.ResetCommitOffset(logId, commitOffset));
   }
@@ -398,6 +410,7 @@ public final class Adoption {
   public static Change.PutLog recordResumePosition(ChainView view, Change.PutLog change) {
     LogRecord log = change.log();
     if (log.chain().members().isEmpty()
+        || view.withLog(log).awaitsArchive()
         || log.dataLosses().stream().noneMatch(Adoption::isUndecided)) {
       return change;
     }
@@ -418,7 +431,7 @@ public final class Adoption {
     return new Change.PutLog(log.editLog().setDataLosses(losses).buildLog(), change.cause());
   }
 
-  private static boolean isUndecided(DataLoss loss) {
+  static boolean isUndecided(DataLoss loss) {
     return loss.resumePosition().equals(UNDECIDED_POSITION);
   }
 }

@@ -39,7 +39,7 @@ final class DataLossAcceptance {
       }
     }
     var recovery = new RecoveryPlanner(view);
-    if (isExtending(view) && view.topic().archive().isEnabled()) {
+    if (isRecoveringFromArchive(view) && view.topic().archive().isEnabled()) {
       throw AdminException.rejectState(
           "log %s is recovering its end from the archive; see chainlog cluster status"
               .formatted(view.log().formatName()));
@@ -87,8 +87,12 @@ final class DataLossAcceptance {
         request.preview(), List.of(new Change.PutLog(log, cause)), effects);
   }
 
+  static boolean isRecoveringFromArchive(ChainView view) {
+    return isExtending(view) || (view.awaitsArchive() && view.log().referencePosition() != null);
+  }
+
   /** Returns whether the reference has not yet extended its log to the end of the archive. */
-  static boolean isExtending(ChainView view) {
+  private static boolean isExtending(ChainView view) {
     LogPosition target = view.getChain().repairs().archivePosition();
     return target != null
         && view.getReplica(view.log().getMemberIdentities().getFirst())
@@ -197,7 +201,11 @@ final class DataLossAcceptance {
       effects.addAll(DataLossEffects.listRangeEffects(view, survivor, lost));
       acceptRanges(editor, view, survivor, lost);
     }
-    LogRecord log = editor.buildLog();
+    LogRecord log =
+        ArchiveRecovery.orderSearch(view.topic(), editor.buildLog(), view.getEpoch() + 1);
+    if (view.topic().archive().isEnabled() && !usesArchive) {
+      effects.add(ArchiveRecovery.describeSearch(view.topic(), log));
+    }
     var cause =
         new Change.Cause(
             Reconfiguration.Kind.FENCE,

@@ -241,18 +241,18 @@ record Diagnosis(State state, String reason, String resolution) {
     LogPosition referencePosition = view.log().referencePosition();
     if (referencePosition != null) {
       String referenceId = view.log().getMemberIds().getFirst();
+      if (DataLossAcceptance.isRecoveringFromArchive(view)) {
+        return new Diagnosis(
+            State.WAITING,
+            referenceId + " is recovering the end of the log from the archive",
+            "if that fails, see the node's log; to give up the archive's entries, run: chainlog topic set-archive %s none; then, if the log still waits, run: %s"
+                .formatted(view.log().topic(), acceptLoss));
+      }
       if (recovery.findHead(referencePosition) != null) {
         return new Diagnosis(
             State.WAITING,
             "fewer than %d members are ready".formatted(view.topic().minChainLength()),
             findRepairAdvice(view));
-      }
-      if (DataLossAcceptance.isExtending(view)) {
-        return new Diagnosis(
-            State.WAITING,
-            referenceId + " is recovering the end of the log from the archive",
-            "if that fails, see the node's log; to give up the archive's entries, run: chainlog topic set-archive %s none; then run: %s"
-                .formatted(view.log().topic(), acceptLoss));
       }
       LostRanges lost = LostRanges.findLostRanges(view);
       String reason = referenceId + " has the end of the log, and ";

@@ -1,5 +1,6 @@
 package io.chainlog.controller.planning;
 
+import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.ChainActivity.HeadComplaint;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The whole input of the decisions about one log.
@@ -356,5 +358,20 @@ public record ChainView(
   public boolean isBusy() {
     return getRegisteredMembers().stream()
         .anyMatch(member -> member.report() != null && member.report().activity().busy());
+  }
+
+  /** Returns whether the log must not resume yet, because its archive may have later entries. */
+  public boolean awaitsArchive() {
+    return log.isFenced()
+        && getChain().repairs().archiveSearch() != null
+        && topic.archive().isEnabled()
+        && !ArchiveEnd.NONE.equals(findArchiveEnd());
+  }
+
+  /** Returns what the reference has found in the archive in this epoch. */
+  public @Nullable ArchiveEnd findArchiveEnd() {
+    List<ReplicaView> members = getRegisteredMembers();
+    ReplicaReport report = members.isEmpty() ? null : members.getFirst().findReport(getEpoch());
+    return report == null ? null : report.archiveEnd();
   }
 }

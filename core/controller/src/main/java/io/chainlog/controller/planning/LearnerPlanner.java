@@ -52,6 +52,10 @@ final class LearnerPlanner {
     if (view.getChain().members().isEmpty()) {
       return List.of();
     }
+    if (view.awaitsArchive()) {
+      // The reference may yet replace its end, so a new learner has nothing to align with.
+      return view.getRegisteredLearners();
+    }
     var planner = new LearnerPlanner(health, placement);
     var chosen = new ArrayList<>(planner.chooseLearners());
     planner.addRequestIdSources(chosen);

@@ -222,7 +222,7 @@ public final class RecoveryPlanner {
 
   private Change.@Nullable PutLog planEpoch(LogPosition position) {
     ReplicaView head = findHead(position);
-    if (head == null || awaitsAnotherHead(head)) {
+    if (head == null || awaitsAnotherHead(head) || view.awaitsArchive()) {
       return null;
     }
     var replicas = new ArrayList<>(List.of(head));

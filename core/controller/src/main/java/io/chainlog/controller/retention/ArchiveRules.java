@@ -89,7 +89,11 @@ public final class ArchiveRules {
    * shares there, so its id depends on them.
    */
   public static List<OffsetRange> listRangesWithLostIds(LogRecord log) {
-    return log.dataLosses().stream()
+    return listRangesWithLostIds(log.dataLosses());
+  }
+
+  public static List<OffsetRange> listRangesWithLostIds(List<DataLoss> losses) {
+    return losses.stream()
         .filter(loss -> loss.gapEndOffset() > 0)
         .map(
             loss ->

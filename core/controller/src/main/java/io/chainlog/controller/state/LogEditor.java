@@ -1,5 +1,6 @@
 package io.chainlog.controller.state;
 
+import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.DeletionOrder;
@@ -44,6 +45,7 @@ public final class LogEditor {
   private @Nullable ArchiveProgress archive;
   private long archiveHistoryId;
   private @Nullable LogPosition archivePosition;
+  private @Nullable ArchiveSearch archiveSearch;
 
   LogEditor(LogRecord log) {
     var chain = log.chain();
@@ -68,6 +70,7 @@ public final class LogEditor {
     archive = log.archive();
     archiveHistoryId = chain.repairs().archiveHistoryId();
     archivePosition = chain.repairs().archivePosition();
+    archiveSearch = chain.repairs().archiveSearch();
     lossPreviewEpoch = log.lossPreviewEpoch();
     lossPreviewPosition = log.lossPreviewPosition();
   }
@@ -174,6 +177,9 @@ public final class LogEditor {
   public LogEditor recordActivation(long activatedEpoch) {
     activeEpoch = Math.max(activeEpoch, activatedEpoch);
     epochs.removeIf(earlier -> earlier.epoch() < activeEpoch);
+    if (archiveSearch != null && activeEpoch > archiveSearch.lossEpoch()) {
+      archiveSearch = null;
+    }
     return this;
   }
 
@@ -310,6 +316,11 @@ public final class LogEditor {
     return this;
   }
 
+  public LogEditor setArchiveSearch(@Nullable ArchiveSearch value) {
+    archiveSearch = value;
+    return this;
+  }
+
   public LogEditor setMove(@Nullable ReplicaMove value) {
     move = value;
     return this;
@@ -356,7 +367,8 @@ public final class LogEditor {
                 archiveHistoryId,
                 referencePosition != null && referencePosition.equals(archivePosition)
                     ? archivePosition
-                    : null));
+                    : null,
+                archiveSearch));
     return new LogRecord(
         original.topic(),
         original.index(),

@@ -349,7 +349,8 @@ class LogPlannerTest {
             new LogPosition(markerEpoch, 10),
             false,
             List.of(),
-            List.of());
+            List.of(),
+            null);
     var poll =
         new Poll(
             1,

@@ -1,5 +1,6 @@
 package io.chainlog.replication.copy;
 
+import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.NodeIdentity;
@@ -45,6 +46,7 @@ public final class RangeCopier {
   private final ReadThroughLog readThroughLog;
   private final GapWriter gapWriter;
   private final ArchiveExtender archiveExtender;
+  private final ArchiveEndFinder archiveEndFinder;
   private final ArchiveCopier archiveCopier;
   private final RateMeter copiedBytes;
   private final CopyLimiter limiter;
@@ -76,12 +78,17 @@ public final class RangeCopier {
     this.gapWriter = new GapWriter(services);
     this.archiveCopier = new ArchiveCopier(services, this::recordCopy, this::computeLimitWaitNanos);
     this.archiveExtender = new ArchiveExtender(services);
+    this.archiveEndFinder = new ArchiveEndFinder(services);
     this.copiedBytes = new RateMeter(services.scheduler().getMonotonicNanos());
     this.limiter = new CopyLimiter(services.scheduler().getMonotonicNanos());
   }
 
   public ArchiveExtender getArchiveExtender() {
     return archiveExtender;
+  }
+
+  public @Nullable ArchiveEnd getArchiveEnd() {
+    return configuration == null ? null : archiveEndFinder.getResult(configuration);
   }
 
   public ReadThroughLog getReadThroughLog() {
@@ -109,6 +116,9 @@ public final class RangeCopier {
     }
     if (configuration != null
         && configuration.findMemberIndex(services.messenger().getIdentity()) == 0) {
+      if (!archiveExtender.isPending()) {
+        archiveEndFinder.handleTick(configuration);
+      }
       gapWriter.executeLoss(configuration);
       if (ticksWithoutSource > 0) {
         gapWriter.rewriteLostGaps(configuration);

@@ -384,7 +384,8 @@ final class Replica {
         copier.listComparedHolders(),
         appends == null || node.getTable().getClusterVersion() < ClusterVersion.RELEASE_1_2
             ? List.of()
-            : appends.getHeaviestSenders());
+            : appends.getHeaviestSenders(),
+        copier.getArchiveEnd());
   }
 
   /** The head's retention counts only its own entries, and it may have no space for older ones. */

@@ -1,5 +1,6 @@
 package io.chainlog.cluster.archive;
 
+import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
@@ -52,4 +53,7 @@ public interface ArchiveSource {
    */
   void listEpochs(
       ArchiveReference log, OffsetRange range, Consumer<ArchiveResult<List<LogPosition>>> callback);
+
+  /** Finds the archived end that a replica lacks, or {@link ArchiveEnd#NONE}. */
+  void findEnd(ArchiveReference log, EndQuery query, Consumer<ArchiveResult<ArchiveEnd>> callback);
 }

@@ -132,7 +132,8 @@ public final class SyntheticNode {
         position,
         false,
         List.of(),
-        List.of());
+        List.of(),
+        null);
   }
 
   private List<Suspicion> listSuspicions() {

@@ -1,0 +1,176 @@
+package io.chainlog.archive.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainlog.archive.format.ArchiveObject;
+import io.chainlog.archive.format.EntryBlock;
+import io.chainlog.archive.format.LogLocation;
+import io.chainlog.archive.format.ObjectFooter;
+import io.chainlog.archive.format.ObjectName;
+import io.chainlog.archive.store.ArchiveIntegrityException;
+import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.archive.store.ObjectStoreException;
+import io.chainlog.cluster.ArchiveEnd;
+import io.chainlog.cluster.EpochHistory;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.cluster.archive.EndQuery;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds where an archived log ends, for a log that resumes there. */
+public final class ArchiveEnds {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveEnds.class);
+
+  private ArchiveEnds() {}
+
+  /**
+   * Returns the end of the last entry outside {@code hiddenRanges}, or null if there is no such
+   * entry.
+   */
+  public static @Nullable ArchiveEnd findEnd(ArchivedLog log, List<OffsetRange> hiddenRanges) {
+    List<OffsetRange> lostRanges = log.getHistory().lostRanges();
+    LogPosition position = findLastEntry(log, OffsetRanges.mergeRanges(lostRanges, hiddenRanges));
+    return position == null
+        ? null
+        : new ArchiveEnd(
+            log.getHistory().historyId(),
+            position,
+            findTrimOffset(log, position.offset()),
+            OffsetRanges.intersectRanges(
+                lostRanges, OffsetRanges.createRanges(0, position.offset())));
+  }
+
+  /**
+   * Returns the archived end that the replica of {@code query} lacks, or {@link ArchiveEnd#NONE}.
+   * Among the histories that agree with the replica, a later one counts only if it has all entries
+   * of the earlier choice, which that of a copy of the cluster has not.
+   *
+   * @param historyId the only history to consider, or 0
+   */
+  public static ArchiveEnd findContinuation(
+      ObjectStore store, LogLocation location, long historyId, EndQuery query) {
+    ArchivedLog selected = null;
+    ArchiveEnd end = null;
+    for (ArchivedLog log : listHistories(store, location, historyId)) {
+      try {
+        if (agreesWithReplica(log, query)
+            && (selected == null || HistorySelector.containsLastEntry(log, selected))) {
+          end = findIntactEnd(log, query.search().hiddenRanges());
+          selected = log;
+        }
+      } catch (ArchiveIntegrityException e) {
+        LOGGER.warn("log {} cannot resume from a history: {}", location, e.getMessage());
+      }
+    }
+    boolean isLater = end != null && isAfterReplica(end.position(), query);
+    long endOffset = isLater ? requireNonNull(end).position().offset() : query.endOffset();
+    if (endOffset < query.search().minOffset()) {
+      throw new ObjectStoreException(
+          "%s has no intact objects up to offset=%d"
+              .formatted(store.formatUrl(location.formatDirectory()), query.search().minOffset()),
+          null);
+    }
+    return isLater ? requireNonNull(end) : ArchiveEnd.NONE;
+  }
+
+  private static List<ArchivedLog> listHistories(
+      ObjectStore store, LogLocation location, long historyId) {
+    var histories = new ArrayList<ArchivedLog>();
+    for (long id : historyId == 0 ? location.listHistoryIds(store) : List.of(historyId)) {
+      try {
+        histories.add(ArchivedLog.openHistory(store, location, id));
+      } catch (ArchiveIntegrityException e) {
+        LOGGER.warn("log {} cannot resume from a history: {}", location, e.getMessage());
+      }
+    }
+    histories.sort(Comparator.comparingLong(log -> log.getHistory().timeMs()));
+    return histories;
+  }
+
+  /** No epoch is issued in two histories, so one entry identifies all before it. */
+  private static boolean agreesWithReplica(ArchivedLog log, EndQuery query) {
+    long offset = query.committedEntryOffset();
+    if (log.getStartOffset() > Math.max(query.commitOffset(), query.startOffset())
+        || log.findLostRange(offset - 1) != null) {
+      return false;
+    }
+    LogPosition shared =
+        findLastEntry(
+            log,
+            OffsetRanges.mergeRanges(
+                log.getHistory().lostRanges(), OffsetRanges.createRanges(offset, Long.MAX_VALUE)));
+    return shared == null || query.history().containsBatch(shared.epoch(), shared.offset() - 1);
+  }
+
+  private static boolean isAfterReplica(LogPosition position, EndQuery query) {
+    EpochHistory history = query.history();
+    return position.offset() > query.commitOffset()
+        && position.epoch() >= history.getEpochAt(query.endOffset() - 1)
+        && history.findCommonOffset(position, query.endOffset()) < position.offset();
+  }
+
+  /** An archiver may have been killed before it could notice that its last object is damaged. */
+  private static @Nullable ArchiveEnd findIntactEnd(
+      ArchivedLog log, List<OffsetRange> hiddenRanges) {
+    List<OffsetRange> skippedRanges = hiddenRanges;
+    for (ObjectName name = log.findName(Long.MAX_VALUE);
+        name != null;
+        name = log.findName(name.firstOffset() - 1)) {
+      try {
+        return findEnd(log, skippedRanges);
+      } catch (ArchiveIntegrityException e) {
+        LOGGER.warn("log {} resumes before an object: {}", log.getLocation(), e.getMessage());
+        skippedRanges =
+            OffsetRanges.mergeRanges(
+                hiddenRanges, OffsetRanges.createRanges(name.firstOffset(), Long.MAX_VALUE));
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable LogPosition findLastEntry(
+      ArchivedLog log, List<OffsetRange> hiddenRanges) {
+    long endOffset = Long.MAX_VALUE;
+    while (true) {
+      OffsetRange hidden = OffsetRanges.findRange(hiddenRanges, endOffset - 1);
+      endOffset = hidden == null ? endOffset : hidden.fromOffset();
+      ObjectName name = endOffset <= log.getStartOffset() ? null : log.findName(endOffset - 1);
+      if (name == null) {
+        return null;
+      }
+      ObjectFooter footer = ArchiveObject.openObject(log.getStore(), name).getFooter();
+      if (footer.getEndOffset() < endOffset) {
+        endOffset = footer.getEndOffset();
+        continue;
+      }
+      EntryBlock block = footer.findBlock(endOffset - 1);
+      if (!block.isGap()) {
+        return new LogPosition(footer.findEpoch(endOffset - 1), endOffset);
+      }
+      endOffset = block.firstOffset();
+    }
+  }
+
+  private static long findTrimOffset(ArchivedLog log, long endOffset) {
+    for (ObjectName name = log.findName(endOffset - 1);
+        name != null;
+        name = log.findName(name.firstOffset() - 1)) {
+      try {
+        ObjectFooter footer = ArchiveObject.openObject(log.getStore(), name).getFooter();
+        if (footer.getEndOffset() <= endOffset
+            && footer.trimOffset() != ObjectFooter.UNKNOWN_TRIM_OFFSET) {
+          return Math.max(footer.trimOffset(), log.getStartOffset());
+        }
+      } catch (ArchiveIntegrityException _) {
+        // An earlier trim offset is valid too, and the copy reports the object.
+      }
+    }
+    return log.getStartOffset();
+  }
+}

@@ -1,0 +1,133 @@
+package io.chainlog.controller.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import io.chainlog.cluster.ArchiveEnd;
+import io.chainlog.cluster.ArchiveSearch;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.retention.ArchiveRules;
+import io.chainlog.controller.state.ArchiveProgress;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.DataLoss;
+import io.chainlog.controller.state.LogEditor;
+import io.chainlog.controller.state.LogRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recovers from the archive the end that the replicas of a log have lost. The controllers cannot
+ * read the store, so the reference of each fenced epoch searches it. If it reports later entries,
+ * the next epoch has it take them over and search again. The search outlasts fences, so the loss of
+ * an extended reference only repeats the work.
+ */
+public final class ArchiveRecovery {
+  private ArchiveRecovery() {}
+
+  /** Orders a search for the lost end of {@code lossEpoch}, unless {@code log} has one pending. */
+  static LogRecord orderSearch(TopicDescriptor topic, LogRecord log, long lossEpoch) {
+    ArchiveSearch search = log.chain().repairs().archiveSearch();
+    if (!topic.archive().isEnabled()) {
+      search = null;
+    } else if (search == null) {
+      List<DataLoss> earlierLosses =
+          log.dataLosses().stream().filter(loss -> loss.epoch() < lossEpoch).toList();
+      search = new ArchiveSearch(lossEpoch, ArchiveRules.listRangesWithLostIds(earlierLosses), 0);
+    }
+    return log.editLog().setArchiveSearch(search).buildLog();
+  }
+
+  static String describeSearch(TopicDescriptor topic, LogRecord log) {
+    return "Before it resumes, log %s recovers any later entries from the archive at %s."
+        .formatted(log.formatName(), topic.archive().url());
+  }
+
+  /** Returns the extension to the end that the reference has reported, or null. */
+  public static Change.@Nullable PutLog planExtension(ChainView view) {
+    ArchiveEnd end = view.awaitsArchive() ? view.findArchiveEnd() : null;
+    if (end == null) {
+      return null;
+    }
+    ArchiveSearch search = requireNonNull(view.getChain().repairs().archiveSearch());
+    long endOffset = end.position().offset();
+    // The archive may have epochs of which no disk and no controller knows.
+    long baseEpoch =
+        Math.max(view.baseEpoch(), end.position().epoch() + Adoption.SKIPPED_NUMBER_COUNT);
+    LogEditor editor =
+        view.log()
+            .editLog()
+            .fenceEpoch(baseEpoch)
+            .setReference(view.getChain().members().getFirst(), end.position());
+    long lossEpoch = editor.buildLog().chain().epoch();
+    var progress =
+        new ArchiveProgress(
+            view.topic().archive().archiveId(), end.historyId(), endOffset, "", 0, "", false);
+    LogRecord log =
+        editor
+            .setDataLosses(listLosses(view, search, end, lossEpoch))
+            .addAcceptedLosses(end.lostRanges())
+            .raiseTrimOffset(end.trimOffset())
+            .setArchive(progress)
+            .setArchiveSearch(
+                new ArchiveSearch(search.lossEpoch(), search.hiddenRanges(), endOffset))
+            .extendFromArchive(endOffset)
+            .buildLog();
+    String reason = "the archive has the log up to offset " + endOffset;
+    return new Change.PutLog(log, new Change.Cause(Reconfiguration.Kind.FENCE, List.of(), reason));
+  }
+
+  /** Moves the pending lost ends to {@code end}, and adds those that the archive shows. */
+  private static List<DataLoss> listLosses(
+      ChainView view, ArchiveSearch search, ArchiveEnd end, long lossEpoch) {
+    long endOffset = end.position().offset();
+    long reservedOffset = requireNonNull(view.topic().reservation()).endOffset();
+    long gapEndOffset =
+        Math.max(
+            view.log().findGapEndOffset(),
+            endOffset < reservedOffset
+                ? reservedOffset
+                : OffsetReservation.skipUnknownOffsets(endOffset));
+    // Nothing that these have beyond the archive's end has committed, because the reference is the
+    // longest.
+    List<Long> witnesses =
+        view.replicas().values().stream()
+            .filter(holder -> !holder.isDiverged() && holder.findReport(view.getEpoch()) != null)
+            .map(holder -> holder.getIdentity().incarnation())
+            .toList();
+    var losses = new ArrayList<DataLoss>();
+    for (DataLoss loss : view.log().dataLosses()) {
+      boolean isPending =
+          Adoption.isUndecided(loss)
+              || (loss.epoch() >= search.lossEpoch()
+                  && loss.ranges().isEmpty()
+                  && loss.gapEndOffset() > endOffset);
+      losses.add(
+          isPending
+              ? new DataLoss(
+                  loss.epoch(), end.position(), List.of(), witnesses, loss.gapEndOffset())
+              : loss);
+    }
+    for (OffsetRange range :
+        OffsetRanges.subtractRanges(end.lostRanges(), ArchiveRules.listRangesWithLostIds(losses))) {
+      // Its epoch is unknown. With 0, it makes no replica diverge.
+      losses.add(
+          new DataLoss(
+              0, new LogPosition(0, range.fromOffset()), List.of(), List.of(), range.toOffset()));
+    }
+    // A repeated extension must not make the marker of the first one look diverged.
+    if (view.log().dataLosses().stream()
+        .noneMatch(
+            loss ->
+                loss.epoch() >= search.lossEpoch()
+                    && loss.resumePosition().equals(end.position()))) {
+      losses.add(new DataLoss(lossEpoch, end.position(), List.of(), witnesses, gapEndOffset));
+    }
+    return losses;
+  }
+}

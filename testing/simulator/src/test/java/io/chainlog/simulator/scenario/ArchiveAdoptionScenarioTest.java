@@ -1,0 +1,172 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.invariant.CommittedEntry;
+import io.chainlog.storage.memory.MemoryDirectory;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** An adoption finds replicas that are shorter than the archive. */
+class ArchiveAdoptionScenarioTest extends ArchivedScenario {
+  /** One node has a catalog and no replica. */
+  @Override
+  void startChain(int chainLength) {
+    cluster =
+        new SimulatedCluster(loop, new ClusterShape(5, 3, 1, chainLength, 2, 200_000, 1_000_000));
+    startCluster();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void recoversTheEntriesThatWereArchivedAfterABackup() {
+    List<MemoryDirectory> backups = copyDisks();
+    appendEntries(10);
+    restartNode(nodeA);
+    archiveEntries(10);
+
+    operator.expectBackup();
+    adoptDisks(backups);
+
+    assertResumption();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void noticesABackupThatTheOperatorDoesNotDeclare() {
+    List<MemoryDirectory> backups = copyDisks();
+    archiveEntries(10);
+
+    adoptDisks(backups);
+
+    assertResumption();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void leavesNoGapIfTheArchiveHasNoLaterEntry() {
+    archiveEntries(10);
+    runFor(2_000);
+
+    adoptDisks(copyDisks());
+
+    assertThat(appendEntry(createRequestId())).isEqualTo(13);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void recoversTheGapAndTheTrimOfAnEarlierRestoreOfTheSameBackup() {
+    List<MemoryDirectory> backups = copyDisks();
+    operator.expectBackup();
+    for (int restoreIndex = 0; restoreIndex < 2; restoreIndex++) {
+      if (restoreIndex == 0) {
+        archiveAndTrim(10);
+      } else {
+        archiveEntries(10);
+      }
+      runFor(30_000);
+      adoptDisks(backups);
+    }
+
+    assertResumption();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void recoversALogOfWhichNoNodeHasAReplica() {
+    waitUntil("the archive is set", archive::isEnabled);
+    int commandCount = cluster.getConsensus().getCommandCount();
+    archiveAndTrim(10);
+    archiveEntries(10);
+    runFor(2_000);
+    List<SimulatedNode> holders =
+        cluster.getNodes().stream().filter(node -> getReplica(node) != null).toList();
+    losePower();
+    holders.forEach(SimulatedNode::wipeDisk);
+    startAdoption(commandCount);
+    waitUntil(
+        "the log waits for an operator",
+        () ->
+            operator.getLogs().stream()
+                .anyMatch(status -> status.resolution().contains("accept-data-loss")));
+
+    operator.acceptLostEnd(0, 0, 0);
+
+    assertResumption();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void waitsForTheStoreAndSurvivesRestartsMeanwhile() {
+    List<MemoryDirectory> backups = copyDisks();
+    archiveEntries(10);
+    cluster.getBucket().setStalled(true);
+    operator.expectBackup();
+    adoptDisks(backups);
+    assertAppendsWait();
+    assertThat(operator.getLogs().getFirst().waitReason()).contains("from the archive");
+
+    cluster.getBucket().setStalled(false);
+    waitUntil("the extension is ordered", () -> getChain().repairs().archivePosition() != null);
+    runFor(loop.getRandom().nextInt(200));
+    operator.setRepairsLogs(true);
+    restartNode(getMembers().getFirst());
+
+    assertResumption();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void repeatsTheSearchInASecondAdoption() {
+    List<MemoryDirectory> backups = copyDisks();
+    archiveEntries(10);
+    cluster.getBucket().setStalled(true);
+    operator.expectBackup();
+    adoptDisks(backups);
+    assertAppendsWait();
+
+    cluster.getConsensus().restoreLog(0);
+    assertAppendsWait();
+    cluster.getBucket().setStalled(false);
+
+    assertResumption();
+  }
+
+  /** Waits until the catalogs name the archive. */
+  private List<MemoryDirectory> copyDisks() {
+    waitUntil("the archive is set", archive::isEnabled);
+    runFor(2_000);
+    return cluster.getNodes().stream().map(node -> node.getDirectory().copySyncedState()).toList();
+  }
+
+  private void adoptDisks(List<MemoryDirectory> disks) {
+    losePower();
+    for (int index = 0; index < disks.size(); index++) {
+      cluster.getNodes().get(index).rollBackDisk(disks.get(index).copySyncedState());
+    }
+    startAdoption(0);
+  }
+
+  private void losePower() {
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(client::closeConnection);
+    log.recordLossOfReplicas(new OffsetRange(0, log.getCommitOffset()));
+  }
+
+  private void startAdoption(int commandCount) {
+    operator.setAdoptsNodeState(true);
+    cluster.getConsensus().restoreLog(commandCount);
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+  }
+
+  /** The invariants fail if a request that is sent again gets a second offset. */
+  private void assertResumption() {
+    List<CommittedEntry> entries = List.copyOf(log.getEntries());
+    assertThat(appendEntry(createRequestId()))
+        .isGreaterThan(entries.getLast().offset() + OffsetReservation.DEFAULT_STEP / 2);
+    for (CommittedEntry entry : entries) {
+      assertThat(appendEntry(entry.key().requestId())).isEqualTo(entry.offset());
+    }
+    assertRecovery();
+    waitUntil("the archive is complete", archive::isComplete);
+    archive.checkAndRemoveArchive();
+  }
+}
