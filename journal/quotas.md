@@ -31,6 +31,19 @@ So the trim of unread entries by a flood is prevented only by a quota. Status na
 
 In the simulator, a flood of 10 kB appends under 100 kB/s gets 90 to 110 of them in 10 s, with no resend and no new epoch (`QuotaScenarioTest`).
 
+### Across failovers
+
+An independent check saw up to twice the rate across failovers. With a restart of the head every 1.5 s, `QuotaScenarioTest.keepsTheRateAcrossFailovers` got 170 to 173 kB/s under a quota of 100.
+Each new head began with a full burst, and the Java client ended its pause at each new epoch.
+
+| Option | Verdict |
+| --- | --- |
+| Every member charges each entry | An entry has no credential, and it would cost each append on three nodes. |
+| A new head starts without credit | A sender below its quota would be delayed for the backlog of the failover. |
+| **The credit accrues from the time of the log's last entry, and the client keeps its pause** | Chosen. The outage earns what its backlog needs. |
+
+The test then got 118 to 124 kB/s: each failover forgets about three appends of 10 kB, whatever the rate. I had expected at most 115.
+
 ## Measurements
 
 `testing/bench/measure-isolation INSTALLATION 5 native http kafka kafka-zstd`, on a 32-core AMD EPYC virtual machine, with TLS and every member syncing. Three nodes, the clients and the floods share it

@@ -308,7 +308,8 @@ final class AppendStream extends PendingOperation {
   private void followRoute(long nowNanos) {
     if (log.getEpoch() != routeEpoch) {
       routeEpoch = log.getEpoch();
-      retryNanos = nowNanos;
+      // A new head does not know the debt that the pause repays.
+      retryNanos = isThrottled ? retryNanos : nowNanos;
       retryCount = 0;
     }
     String headAddress = log.getHeadAddress();

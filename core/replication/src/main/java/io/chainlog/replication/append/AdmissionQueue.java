@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,14 +105,20 @@ final class AdmissionQueue {
     }
   }
 
-  /** Removes the next append to admit, or returns null if there is none. */
-  @Nullable HeldAppend pollAppend(boolean includesBulk) {
+  /**
+   * Removes the next append to admit, or returns null if there is none. {@code admitsBulk} tests
+   * the size of a bulk append.
+   */
+  @Nullable HeldAppend pollAppend(IntPredicate admitsBulk) {
     Flow sparse = sparseFlows.peekStream();
     while (sparse != null && sparse.isNextAppendBulk()) {
       queueFlow(bulkFlows, sparseFlows.removeStream());
       sparse = sparseFlows.peekStream();
     }
-    Flow bulk = includesBulk ? bulkFlows.peekStream() : null;
+    Flow bulk = bulkFlows.peekStream();
+    if (bulk != null && !admitsBulk.test(bulk.appends.element().append.getEntryLength())) {
+      bulk = null;
+    }
     if (sparse == null && bulk == null) {
       return null;
     }

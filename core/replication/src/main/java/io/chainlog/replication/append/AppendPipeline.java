@@ -100,7 +100,9 @@ public final class AppendPipeline {
     }
     boolean bulk = waiting.isBulk(connection, append);
     boolean admitting =
-        waiting.isEmpty() && (!bulk || sequencer.getBulkWindow().hasCapacity()) && canAdmit();
+        waiting.isEmpty()
+            && (!bulk || sequencer.getBulkWindow().hasCapacity(append.getEntryLength()))
+            && canAdmit();
     if (admitting
         && !clientQueues.isClientQueued(append)
         && admission.admitAppend(connection, append, null, null, OptionalLong.empty(), isDiskFull())
@@ -178,7 +180,7 @@ public final class AppendPipeline {
       clientQueues.resumeReadyClient();
     }
     while (!waiting.isEmpty() && canAdmit()) {
-      HeldAppend held = waiting.pollAppend(sequencer.getBulkWindow().hasCapacity());
+      HeldAppend held = waiting.pollAppend(sequencer.getBulkWindow()::hasCapacity);
       if (held == null) {
         break;
       }
@@ -227,7 +229,7 @@ public final class AppendPipeline {
           redirectAppend(held.connection, held.append);
         };
     clientQueues.removeAppends(redirection);
-    for (HeldAppend held; (held = waiting.pollAppend(/* includesBulk= */ true)) != null; ) {
+    for (HeldAppend held; (held = waiting.pollAppend(_ -> true)) != null; ) {
       redirection.accept(held);
     }
   }

@@ -143,7 +143,8 @@ final class AppendSequencer {
                 log.getEpochHistory().getLastEpoch(),
                 firstOffset,
                 timestampMs));
-    bulkWindow.recordSeal(log.getEndOffset(), services.scheduler().getMonotonicNanos());
+    bulkWindow.recordSeal(
+        log.getEndOffset(), openByteCount, services.scheduler().getMonotonicNanos());
     if (openBuffer.length
         > Math.clamp(4L * openByteCount, RETAINED_BUFFER_BYTES, 2 * RecordBatch.TARGET_BYTES)) {
       openBuffer = new byte[RETAINED_BUFFER_BYTES];

@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
  * that bulk senders fill no disk or socket queue in front of other clients' appends.
  *
  * <p>The limit is the commit rate times the target. By Little's law it grows while commits take
- * less than the target, and settles where they take exactly that long.
+ * less than the target, and settles where they take exactly that long. The target follows the
+ * latency of the idle chain, so a commit that has waited for bulk traffic must not count as that.
  */
 final class BulkWindow {
   static final long MIN_LIMIT_BYTES = 512 << 10;
@@ -17,6 +18,11 @@ final class BulkWindow {
 
   /** A loaded chain needs up to three syncs for a commit where an idle one needs one. */
   private static final int BASE_LATENCY_FACTOR = 3;
+
+  /**
+   * A probe with more bulk bytes measures their transfer. It covers Kafka's default batch limit.
+   */
+  private static final long MAX_BASE_PROBE_BYTES = 3 * MIN_LIMIT_BYTES;
 
   private static final long MAX_BASE_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long NO_PROBE = Long.MAX_VALUE;
@@ -38,7 +44,11 @@ final class BulkWindow {
   private double recentBytes;
 
   private long lastCommitNanos;
-  private long baseLatencyNanos = MAX_BASE_LATENCY_NANOS;
+
+  /** It is 0 until it is measured, which shrinks the window until that is possible. */
+  private long baseLatencyNanos;
+
+  private boolean isBaseProbe;
   private long probeEndOffset = NO_PROBE;
   private long probeStartNanos;
 
@@ -46,11 +56,13 @@ final class BulkWindow {
     lastCommitNanos = nowNanos;
   }
 
-  boolean hasCapacity() {
+  /** An append may exceed the limit by {@link #MIN_LIMIT_BYTES}, or by any size if it is alone. */
+  boolean hasCapacity(int appendBytes) {
+    long excessBytes = uncommittedBytes == 0 ? 0 : Math.max(0, appendBytes - MIN_LIMIT_BYTES);
     long limitBytes = Math.max(Math.max(MIN_LIMIT_BYTES, sparseBytes), (long) recentBytes);
     // After a burst of the whole window, the durable offset would queue behind all of it on the
     // link. It would then commit at once, and the link would be idle until the next burst.
-    return uncommittedBytes < limitBytes && burstBytes < limitBytes / 2;
+    return uncommittedBytes + excessBytes < limitBytes && burstBytes < limitBytes / 2;
   }
 
   void addBytes(int byteCount) {
@@ -80,7 +92,7 @@ final class BulkWindow {
   void resetBaseLatency() {
     saturated = false;
     burstBytes = 0;
-    baseLatencyNanos = MAX_BASE_LATENCY_NANOS;
+    baseLatencyNanos = 0;
   }
 
   /** Takes all uncommitted bytes of the log, so that bulk traffic always gets half of the chain. */
@@ -88,8 +100,10 @@ final class BulkWindow {
     sparseBytes = totalBytes - uncommittedBytes;
   }
 
-  void recordSeal(long endOffset, long nowNanos) {
+  void recordSeal(long endOffset, int batchBytes, long nowNanos) {
     if (probeEndOffset == NO_PROBE) {
+      isBaseProbe =
+          uncommittedBytes - Math.min(batchBytes, MAX_BASE_PROBE_BYTES) <= MIN_LIMIT_BYTES;
       probeEndOffset = endOffset;
       probeStartNanos = nowNanos;
     }
@@ -98,7 +112,10 @@ final class BulkWindow {
   void recordCommit(long commitOffset, long bulkBytes, long nowNanos) {
     if (commitOffset >= probeEndOffset) {
       probeEndOffset = NO_PROBE;
-      baseLatencyNanos = Math.min(baseLatencyNanos, nowNanos - probeStartNanos);
+      if (baseLatencyNanos > 0 || isBaseProbe) {
+        long limitNanos = baseLatencyNanos > 0 ? baseLatencyNanos : MAX_BASE_LATENCY_NANOS;
+        baseLatencyNanos = Math.clamp(nowNanos - probeStartNanos, 1, limitNanos);
+      }
       saturated = nowNanos - probeStartNanos > getTargetNanos() / 2;
     }
 

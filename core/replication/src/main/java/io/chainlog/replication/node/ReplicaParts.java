@@ -158,7 +158,11 @@ final class ReplicaParts {
             node.getClock(),
             node.getHealth(),
             node.getAppendBudget(),
-            new QuotaEnforcer(node.getTable(), log.getLogId(), node::getNowNanos),
+            new QuotaEnforcer(
+                node.getTable(),
+                log.getLogId(),
+                node::getNowNanos,
+                () -> node.getClock().readTimestampMs() - log.getLastTimestampMs()),
             node.getLatencies(),
             requestIds,
             node::hasMajorityContact,

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +38,18 @@ public final class QuotaEnforcer {
   private final ChainTable table;
   private final int logId;
   private final LongSupplier nanoClock;
+  private final LongSupplier idleMsSupplier;
   private final Map<Key, SharedRateLimit> limits = new HashMap<>();
   private final SenderMeter meter;
   private long sweepNanos;
 
-  public QuotaEnforcer(ChainTable table, int logId, LongSupplier nanoClock) {
+  /** An earlier head may have used the quotas up to this time. Empty until the first append. */
+  private OptionalLong creditStartNanos = OptionalLong.empty();
+
+  /** {@code idleMsSupplier} returns the age of the log's last entry. */
+  public QuotaEnforcer(
+      ChainTable table, int logId, LongSupplier nanoClock, LongSupplier idleMsSupplier) {
+    this.idleMsSupplier = idleMsSupplier;
     this.table = table;
     this.logId = logId;
     this.nanoClock = nanoClock;
@@ -54,6 +62,10 @@ public final class QuotaEnforcer {
    * is refused. Either way a sender that must pause gets {@link Response.Throttled} first.
    */
   public @Nullable String chargeAppend(ClientConnection connection, AppendView append) {
+    if (creditStartNanos.isEmpty()) {
+      long idleMs = Math.clamp(idleMsSupplier.getAsLong(), 0, MAX_DELAY_MS);
+      creditStartNanos = OptionalLong.of(nanoClock.getAsLong() - idleMs * 1_000_000);
+    }
     QuotaTable quotas = table.getQuotas();
     TopicDescriptor topic = quotas.isEmpty() ? null : table.findTopicOfLog(logId);
     // Readers must be able to save their positions whatever their credential has appended.
@@ -71,7 +83,8 @@ public final class QuotaEnforcer {
         continue;
       }
       SharedRateLimit limit =
-          limits.computeIfAbsent(new Key(subject, name), _ -> new SharedRateLimit(rate, nowNanos));
+          limits.computeIfAbsent(
+              new Key(subject, name), _ -> new SharedRateLimit(rate, creditStartNanos.getAsLong()));
       limit.advanceTime(rate, nowNanos);
       if (!limit.allowsBytes(sender, append.getEntryLength())) {
         throttleSender(

@@ -45,10 +45,10 @@ final class SharedRateLimit {
   private long updateNanos;
   private long nextSequence;
 
-  SharedRateLimit(long bytesPerSecond, long nowNanos) {
+  /** It has no credit at {@code startNanos}. */
+  SharedRateLimit(long bytesPerSecond, long startNanos) {
     this.bytesPerSecond = (double) bytesPerSecond;
-    creditBytes = this.bytesPerSecond * BURST_SECONDS;
-    updateNanos = nowNanos;
+    updateNanos = startNanos;
   }
 
   /** Repays the debts up to {@code nowNanos}, from when on {@code nextBytesPerSecond} applies. */

@@ -22,7 +22,7 @@ final class AdmissionQueueTest {
     var dropped = new ArrayList<HeldAppend>();
     queue.removeAbandonedAppends(dropped::add);
     assertThat(dropped).hasSize(3);
-    assertThat(queue.pollAppend(true).connection).isSameAs(open);
+    assertThat(queue.pollAppend(_ -> true).connection).isSameAs(open);
     assertThat(queue.isEmpty()).isTrue();
   }
 
@@ -32,10 +32,10 @@ final class AdmissionQueueTest {
     heavy.getAppendLoad().addBytes(APPEND, 1 << 20);
     RecordingConnection light = addAppends(1, 1000);
 
-    assertThat(queue.pollAppend(false).connection).isSameAs(light);
-    assertThat(queue.pollAppend(false)).isNull();
+    assertThat(queue.pollAppend(_ -> false).connection).isSameAs(light);
+    assertThat(queue.pollAppend(_ -> false)).isNull();
     for (int requestId = 0; requestId < 1000; requestId++) {
-      assertThat(queue.pollAppend(true).append.getRequestId()).isEqualTo(requestId);
+      assertThat(queue.pollAppend(_ -> true).append.getRequestId()).isEqualTo(requestId);
     }
     assertThat(queue.isEmpty()).isTrue();
   }
@@ -46,9 +46,9 @@ final class AdmissionQueueTest {
     device.getAppendLoad().addBytes(APPEND, 8000);
     RecordingConnection light = addAppends(1, 1000, 1);
 
-    assertThat(queue.pollAppend(true).connection).isSameAs(device);
-    assertThat(queue.pollAppend(true).connection).isSameAs(device);
-    assertThat(queue.pollAppend(true).connection).isSameAs(light);
+    assertThat(queue.pollAppend(_ -> true).connection).isSameAs(device);
+    assertThat(queue.pollAppend(_ -> true).connection).isSameAs(device);
+    assertThat(queue.pollAppend(_ -> true).connection).isSameAs(light);
   }
 
   @Test
@@ -58,7 +58,7 @@ final class AdmissionQueueTest {
 
     int largeCount = 0;
     for (int index = 0; index < 550; index++) {
-      largeCount += queue.pollAppend(true).connection.equals(large) ? 1 : 0;
+      largeCount += queue.pollAppend(_ -> true).connection.equals(large) ? 1 : 0;
     }
 
     assertThat(largeCount).isBetween(49, 52);
@@ -80,12 +80,12 @@ final class AdmissionQueueTest {
     RecordingConnection device = addAppends(20, 1000);
     AppendLoad.ClientLoad load = device.getAppendLoad().addBytes(APPEND, 8000);
     queue.promoteSparseFlows();
-    assertThat(queue.pollAppend(false)).isNull();
+    assertThat(queue.pollAppend(_ -> false)).isNull();
 
     load.releaseBytes(8000);
     queue.promoteSparseFlows();
 
-    assertThat(queue.pollAppend(false).connection).isSameAs(device);
+    assertThat(queue.pollAppend(_ -> false).connection).isSameAs(device);
   }
 
   @Test
@@ -96,7 +96,7 @@ final class AdmissionQueueTest {
 
     assertThat(queue.isBulk(relay, light)).isFalse();
     queue.addAppend(new HeldAppend(relay, light), 0);
-    assertThat(queue.pollAppend(false).append.getClientId()).isEqualTo("light");
+    assertThat(queue.pollAppend(_ -> false).append.getClientId()).isEqualTo("light");
   }
 
   @Test
@@ -111,7 +111,8 @@ final class AdmissionQueueTest {
 
     int oneCount = 0;
     for (int index = 0; index < 400; index++) {
-      oneCount += queue.pollAppend(true).append.getSender().credentialId().equals("one") ? 1 : 0;
+      oneCount +=
+          queue.pollAppend(_ -> true).append.getSender().credentialId().equals("one") ? 1 : 0;
     }
     assertThat(oneCount).isBetween(195, 205);
   }

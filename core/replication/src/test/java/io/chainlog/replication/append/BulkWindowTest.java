@@ -16,6 +16,31 @@ final class BulkWindowTest {
   @ParameterizedTest
   @CsvSource({"1, 30, 35", "1, 200, 35", "40, 100, 160"})
   void usesTheBandwidthWithAShortQueue(int latencyMs, int entriesPerMs, int maxDelayMs) {
+    checkSaturatedChain(latencyMs, entriesPerMs, maxDelayMs, /* hasNewEpochs= */ false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 30, 100", "1, 200, 50", "40, 100, 180"})
+  void keepsTheQueueShortAcrossNewEpochs(int latencyMs, int entriesPerMs, int maxDelayMs) {
+    checkSaturatedChain(latencyMs, entriesPerMs, maxDelayMs, /* hasNewEpochs= */ true);
+  }
+
+  @Test
+  void admitsOneLargeBatchAtATimeIfItsCommitExceedsTheTarget() {
+    int batchBytes = 7_000_000;
+    var window = new BulkWindow(0);
+    for (int index = 1; index <= 10; index++) {
+      assertThat(window.hasCapacity(batchBytes)).isTrue();
+      window.addBytes(batchBytes);
+      window.recordSeal(index, batchBytes, (index - 1) * 100_000_000L);
+      window.endBurst();
+      assertThat(window.hasCapacity(batchBytes)).isFalse();
+      window.recordCommit(index, batchBytes, index * 100_000_000L);
+    }
+  }
+
+  private static void checkSaturatedChain(
+      int latencyMs, int entriesPerMs, int maxDelayMs, boolean hasNewEpochs) {
     var window = new BulkWindow(0);
     var sealTimesMs = new ArrayDeque<Integer>();
     long commitOffset = 0;
@@ -23,21 +48,24 @@ final class BulkWindowTest {
       if (nowMs % 7 == 0) {
         window.endBurst();
       }
+      if (hasNewEpochs && nowMs % 300 == 0 && nowMs < 1000) {
+        window.resetBaseLatency();
+      }
       int committedCount = 0;
       while (committedCount < entriesPerMs
           && !sealTimesMs.isEmpty()
           && nowMs - sealTimesMs.element() >= latencyMs) {
         int delayMs = nowMs - sealTimesMs.remove();
-        assertThat(delayMs <= maxDelayMs).isTrue();
+        assertThat(delayMs).isLessThanOrEqualTo(maxDelayMs);
         committedCount++;
       }
       commitOffset += committedCount;
       window.recordCommit(commitOffset, (long) committedCount * ENTRY_BYTES, nowMs * 1_000_000L);
       assertThat(nowMs < 2000 || committedCount == entriesPerMs).isTrue();
-      while (window.hasCapacity()) {
+      while (window.hasCapacity(ENTRY_BYTES)) {
         window.addBytes(ENTRY_BYTES);
         sealTimesMs.add(nowMs);
-        window.recordSeal(commitOffset + sealTimesMs.size(), nowMs * 1_000_000L);
+        window.recordSeal(commitOffset + sealTimesMs.size(), ENTRY_BYTES, nowMs * 1_000_000L);
       }
     }
   }
@@ -46,10 +74,10 @@ final class BulkWindowTest {
   void admitsAsMuchAsTheSparseTrafficHasUncommitted() {
     var window = new BulkWindow(0);
     window.addBytes(2 << 20);
-    assertThat(window.hasCapacity()).isFalse();
+    assertThat(window.hasCapacity(ENTRY_BYTES)).isFalse();
 
     window.recordTotal(5 << 20);
 
-    assertThat(window.hasCapacity()).isTrue();
+    assertThat(window.hasCapacity(ENTRY_BYTES)).isTrue();
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.Sender;
 import java.util.Arrays;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class SharedRateLimitTest {
@@ -12,7 +13,12 @@ final class SharedRateLimitTest {
   private static final Sender HEAVY = new Sender("", "heavy");
   private static final Sender LIGHT = new Sender("", "light");
 
-  private final SharedRateLimit limit = new SharedRateLimit(RATE, 0);
+  private final SharedRateLimit limit = new SharedRateLimit(RATE, -1_000_000_000);
+
+  @BeforeEach
+  void fillBurst() {
+    limit.advanceTime(RATE, 0);
+  }
 
   @Test
   void givesSendersThatObeyTheirDelaysEqualSharesOfTheRate() {

@@ -79,6 +79,29 @@ class QuotaScenarioTest extends Scenario {
   }
 
   @RepeatedTest(REPETITION_COUNT)
+  void keepsTheRateAcrossFailovers() {
+    startChain(3);
+    setQuota(Quota.Subject.CLIENT_ID, "*", RATE);
+    startFlood(1000);
+    runFor(6000);
+    int earlierCount = floodResults.size();
+    long startNanos = cluster.getLoop().getNowNanos();
+
+    int failoverCount = 6;
+    for (int index = 0; index < failoverCount; index++) {
+      restartNode(getMembers().getFirst());
+      runFor(1500);
+      waitUntil("the chain is whole", operator::areChainsWhole);
+    }
+
+    double seconds = (cluster.getLoop().getNowNanos() - startNanos) / 1e9;
+    int expectedCount = (int) (seconds * RATE / PAYLOAD_BYTES);
+    // A new head does not know the debt of the grace and of the appends in flight.
+    assertThat(floodResults.size() - earlierCount)
+        .isBetween(expectedCount * 9 / 10, expectedCount + 4 * failoverCount);
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
   void refusesASenderThatIgnoresItsDelaysButAnswersItsRetries() {
     startChain(3);
     setQuota(Quota.Subject.CLIENT_ID, "flood", RATE);
