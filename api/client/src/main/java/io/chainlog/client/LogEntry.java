@@ -1,6 +1,7 @@
 package io.chainlog.client;
 
 import io.chainlog.protocol.EntryExtension;
+import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.Header;
 import io.chainlog.protocol.RecordBatch;
@@ -85,7 +86,7 @@ public final class LogEntry {
 
   /** Returns the position of a reader that has processed this entry. */
   public ReadPosition getNextPosition() {
-    return new ReadPosition(offset + 1, computeFingerprint());
+    return new ReadPosition(offset + 1, EntryFingerprints.computeFingerprint(batch, entryIndex));
   }
 
   public int getPayloadLength() {
@@ -115,20 +116,5 @@ public final class LogEntry {
   public String toString() {
     return "entry(offset=%d, clientId=%s, requestId=%d, payloadBytes=%d)"
         .formatted(offset, getClientId(), getRequestId(), getPayloadLength());
-  }
-
-  /**
-   * Returns the FNV-1a hash, seeded with the timestamp, of payload length, payload checksum,
-   * request id and client id. Applications store it, so it must never change.
-   */
-  private long computeFingerprint() {
-    byte[] bytes = batch.getBytes();
-    long hash = getTimestampMs();
-    int limit = EntryFormat.getPayloadIndex(bytes, entryIndex);
-    // The flags are skipped, because they depend on the connection's options.
-    for (int index = entryIndex + 1; index < limit; index++) {
-      hash = (hash ^ (bytes[index] & 0xff)) * 0x100000001b3L;
-    }
-    return hash == ReadPosition.NO_FINGERPRINT ? 1 : hash;
   }
 }

@@ -106,7 +106,20 @@ public sealed interface Request {
 
   /** Answered by one {@link Response.Entries}, which may stop early after {@code maxBytes}. */
   record Read(int correlationId, int logId, long fromOffset, int maxEntries, int maxBytes)
-      implements LogRequest {}
+      implements LogRequest {
+    /**
+     * Returns a read that is answered by a {@link Response.QueryResult} with the entry's
+     * fingerprint, or at the end of the log with {@link EntryFingerprints#UNKNOWN}. A node of
+     * release 1.1.0 refuses it with {@link ErrorCode#INVALID_ARGUMENT}.
+     */
+    public static Read createFingerprintRead(int correlationId, int logId, long offset) {
+      return new Read(correlationId, logId, offset, 1, 0);
+    }
+
+    public boolean isFingerprintRead() {
+      return maxEntries == 1 && maxBytes == 0;
+    }
+  }
 
   /** Answered by {@link Response.OffsetRange}. */
   record GetOffsetRange(int correlationId, int logId) implements LogRequest {}

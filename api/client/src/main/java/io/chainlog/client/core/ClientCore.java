@@ -12,6 +12,7 @@ import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
 import io.chainlog.client.TopicLayout;
+import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
@@ -279,6 +280,27 @@ public final class ClientCore {
   public void close() {
     pool.close();
     readPool.close();
+  }
+
+  /** Returns the fingerprint of the entry at {@code offset}, or 0 at the end of the log. */
+  CompletableFuture<Long> readFingerprint(LogName log, long offset) {
+    return queryLog(
+            log,
+            CachedRoute::targetFollowersFirst,
+            (id, logId) -> Request.Read.createFingerprintRead(id, logId, offset),
+            Response.QueryResult.class)
+        .thenApply(Response.QueryResult::value)
+        .exceptionallyCompose(
+            failure ->
+                ChainlogException.findErrorCode(failure) == ErrorCode.INVALID_ARGUMENT
+                    ? read(log, offset, 1).thenApply(ClientCore::getFirstFingerprint)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static long getFirstFingerprint(ReadResult result) {
+    return result.entries().isEmpty()
+        ? EntryFingerprints.UNKNOWN
+        : result.entries().get(0).getNextPosition().fingerprint();
   }
 
   SessionPool getReadPool() {

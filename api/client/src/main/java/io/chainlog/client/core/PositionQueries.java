@@ -9,7 +9,7 @@ import io.chainlog.protocol.ErrorCode;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** Relates a {@link ReadPosition} to a log by reading the entry before it. */
+/** Relates a {@link ReadPosition} to a log by the fingerprint of the entry before it. */
 public final class PositionQueries {
   private PositionQueries() {}
 
@@ -69,11 +69,12 @@ public final class PositionQueries {
       return CompletableFuture.completedFuture(position);
     }
     return client
-        .read(log, position.offset() - 1, 1)
+        .readFingerprint(log, position.offset() - 1)
         .handle(
-            (result, failure) -> {
-              if (failure == null && !result.entries().isEmpty()) {
-                return comparePositions(log, position, result.entries().get(0).getNextPosition());
+            (fingerprint, failure) -> {
+              if (failure == null && fingerprint != EntryFingerprints.UNKNOWN) {
+                return comparePositions(
+                    log, position, new ReadPosition(position.offset(), fingerprint));
               }
               if (failure == null
                   || ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_OUT_OF_RANGE) {

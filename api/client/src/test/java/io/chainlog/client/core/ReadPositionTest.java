@@ -159,6 +159,7 @@ class ReadPositionTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void timesOutPositionCheckOnlyIfItsResponseStopsArriving(boolean stops) {
+    network.cluster.refusesFingerprintReads = true;
     network.entriesDownloadNanos = TimeUnit.SECONDS.toNanos(40);
 
     CompletableFuture<Void> check = PositionQueries.checkPosition(client, LOG, position);

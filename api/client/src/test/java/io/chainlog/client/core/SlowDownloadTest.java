@@ -9,12 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
+import io.chainlog.client.ReadPosition;
 import io.chainlog.client.ReadResult;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.SubscriptionListener;
 import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.Request;
-import io.chainlog.testkit.ExpectedFailure;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,9 +103,6 @@ class SlowDownloadTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "position-checks-on-slow-link",
-      message = "subscription behind a position check")
   void startsSubscriptionsWhosePositionChecksShareSlowLink() {
     crashOtherMembers(TAIL);
     network.entriesDownloadNanos = SECONDS.toNanos(15);
@@ -115,6 +112,22 @@ class SlowDownloadTest {
     network.scheduler.advanceMillis(120_000);
 
     assertThat(firstEntry).as("subscription behind a position check").isNotCompletedExceptionally();
+  }
+
+  @Test
+  void downloadsTheEntryFromANodeThatRefusesAFingerprintRead() {
+    ReadPosition expected =
+        network.awaitResult(client.read(LOG, 0, 1)).entries().get(0).getNextPosition();
+    assertThat(findEndPosition()).isEqualTo(expected);
+
+    network.cluster.refusesFingerprintReads = true;
+
+    assertThat(findEndPosition()).isEqualTo(expected);
+  }
+
+  private ReadPosition findEndPosition() {
+    return network.awaitResult(
+        PositionQueries.findPosition(client, LOG, StartPosition.beforeEnd(0)));
   }
 
   private void crashOtherMembers(String address) {

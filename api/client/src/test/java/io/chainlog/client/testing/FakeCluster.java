@@ -48,6 +48,9 @@ public final class FakeCluster {
   /** These members send heartbeats to their subscribers, and no entries. */
   public final Set<String> unreadableAddresses = new HashSet<>();
 
+  /** The nodes behave as release 1.1.0 does, so a position check downloads a batch. */
+  public boolean refusesFingerprintReads;
+
   /** May return a response that replaces the node's own handling. */
   public Function<Request, Response> script = request -> null;
 
@@ -125,6 +128,14 @@ public final class FakeCluster {
     }
     isStalled = false;
     commitEntries();
+  }
+
+  private static long findFingerprint(FakeLog log, long offset) {
+    if (offset >= log.commitOffset) {
+      return EntryFingerprints.UNKNOWN;
+    }
+    RecordBatch batch = log.readBatch(offset);
+    return EntryFingerprints.computeFingerprint(batch, batch.findEntryIndex(offset));
   }
 
   public void sendHeartbeats() {
@@ -275,6 +286,11 @@ public final class FakeCluster {
       if (read.fromOffset() == log.lostOffset) {
         return new Response.Refused(
             id, ErrorCode.OFFSET_LOST, "nextOffset=" + (log.lostOffset + 1), null);
+      }
+      if (read.isFingerprintRead()) {
+        return refusesFingerprintReads
+            ? refuseRequest(read, ErrorCode.INVALID_ARGUMENT)
+            : new Response.QueryResult(id, findFingerprint(log, read.fromOffset()));
       }
       var batches = new ArrayList<RecordBatch>();
       long endOffset =

@@ -45,7 +45,8 @@ final class ArchiveQueries {
         .workScheduler()
         .getReplayShare()
         .submitRead(
-            Math.min(getMaxBytes(read), (long) read.maxEntries() * ESTIMATED_ENTRY_BYTES),
+            Math.min(
+                ReadQueries.getMaxBytes(read), (long) read.maxEntries() * ESTIMATED_ENTRY_BYTES),
             deadlineNanos,
             () -> {
               if (services.scheduler().getMonotonicNanos() - deadlineNanos > 0) {
@@ -56,15 +57,11 @@ final class ArchiveQueries {
             });
   }
 
-  private static int getMaxBytes(Request.Read read) {
-    return Math.min(read.maxBytes(), ReadQueries.MAX_READ_BYTES);
-  }
-
   private void startRead(
       ClientConnection connection, Request.Read read, Consumer<List<RecordBatch>> sender) {
     archive.readTrimmedBatches(
         read.fromOffset(),
-        getMaxBytes(read),
+        ReadQueries.getMaxBytes(read),
         handleResult(
             connection,
             read,

@@ -1,6 +1,7 @@
 package io.chainlog.replication.read;
 
 import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
@@ -52,7 +53,7 @@ final class ReadQueries {
 
   void handleQuery(ClientConnection connection, Request.LogRequest request) {
     if (request instanceof Request.Read read) {
-      if (read.maxEntries() <= 0 || read.maxBytes() <= 0) {
+      if (read.maxEntries() <= 0 || (read.maxBytes() <= 0 && !read.isFingerprintRead())) {
         services
             .refuser()
             .refuseRequest(
@@ -102,7 +103,7 @@ final class ReadQueries {
     if (fromOffset < bounds.getStartOffset() || fromOffset > log.getCommitOffset()) {
       refusals.refuseOffset(connection, correlationId, fromOffset);
     } else if (fromOffset == log.getCommitOffset()) {
-      connection.sendResponse(new Response.Entries(correlationId, List.of(), latestOffset));
+      connection.sendResponse(createAnswer(read, List.of(), latestOffset));
     } else if (bounds.isServedFromArchive(fromOffset)) {
       archiveQueries.readEntries(
           connection, read, batches -> sendEntries(connection, read, batches, latestOffset));
@@ -115,7 +116,7 @@ final class ReadQueries {
   private void scheduleRead(
       ClientConnection connection, Request.Read read, long toOffset, long latestOffset) {
     long fromOffset = read.fromOffset();
-    int maxBytes = Math.min(read.maxBytes(), MAX_READ_BYTES);
+    int maxBytes = getMaxBytes(read);
     long entryBytes =
         log.getStoredBytes()
             / Math.max(1, OffsetRanges.countEntries(log.listEntryRanges(log.getEndOffset())));
@@ -172,10 +173,28 @@ final class ReadQueries {
       return;
     }
     if (connection.isWritable()) {
-      connection.sendResponse(new Response.Entries(read.correlationId(), readable, latestOffset));
+      connection.sendResponse(createAnswer(read, readable, latestOffset));
     } else {
       refusals.refuseTemporarily(connection, read.correlationId(), ErrorCode.OVERLOADED);
     }
+  }
+
+  static int getMaxBytes(Request.Read read) {
+    return Math.clamp(read.maxBytes(), 1, MAX_READ_BYTES);
+  }
+
+  private static Response createAnswer(
+      Request.Read read, List<RecordBatch> batches, long latestOffset) {
+    if (!read.isFingerprintRead()) {
+      return new Response.Entries(read.correlationId(), batches, latestOffset);
+    }
+    long fingerprint = EntryFingerprints.UNKNOWN;
+    if (!batches.isEmpty()) {
+      RecordBatch batch = batches.getFirst();
+      fingerprint =
+          EntryFingerprints.computeFingerprint(batch, batch.findEntryIndex(read.fromOffset()));
+    }
+    return new Response.QueryResult(read.correlationId(), fingerprint);
   }
 
   private void findHighestRequestId(

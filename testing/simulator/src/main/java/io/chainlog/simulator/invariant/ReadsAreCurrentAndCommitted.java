@@ -1,7 +1,9 @@
 package io.chainlog.simulator.invariant;
 
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 
@@ -83,8 +85,18 @@ final class ReadsAreCurrentAndCommitted extends Invariant {
             : entry != null && entry.offset() == value;
       }
       case Request.FindTimestamp query -> isFirstAtTimestamp(sent, query.timestampMs(), value);
+      case Request.Read read ->
+          read.isFingerprintRead() && isFingerprintAt(sent, read.fromOffset(), value);
       default -> false;
     };
+  }
+
+  private static boolean isFingerprintAt(SentRequest sent, long offset, long fingerprint) {
+    if (fingerprint == EntryFingerprints.UNKNOWN) {
+      return isCurrentEnd(sent, offset);
+    }
+    RecordBatch batch = sent.log().getEntry(offset).batch();
+    return fingerprint == EntryFingerprints.computeFingerprint(batch, batch.findEntryIndex(offset));
   }
 
   private static boolean isFirstAtTimestamp(SentRequest sent, long timestampMs, long offset) {

@@ -92,7 +92,10 @@ final class RandomRequestSource {
             : log.drawOffset(random);
     return switch (random.nextInt(7)) {
       case 0, 1 ->
-          new Request.Read(id, logId, offset, random.nextInt(1, 50), random.nextInt(1, 4_000));
+          id % 8 == 0
+              ? Request.Read.createFingerprintRead(id, logId, offset)
+              : new Request.Read(
+                  id, logId, offset, random.nextInt(1, 50), random.nextInt(1, 4_000));
       case 2 -> new Request.GetHighestRequestId(id, logId, key.clientId());
       case 3 -> new Request.FindRequest(id, logId, key.clientId(), key.requestId());
       case 4 -> {
