@@ -12,7 +12,9 @@
   they use less than half of the link.
 - **Second fix:** [The failure policy](../failure-policy.md): progress counts at any rate, a log backs off removals that gain nothing, and large batches have their own connection.
   The three tests in `SlowLinkScenarioTest` that were expected to fail now pass. It was not run on real slow links.
-- **Open:** If all links carry 100 KB/s, an entry of 1 MB still causes several epochs before the backoff holds. In one run of ten seeds, one did not commit it within two minutes.
+- **Open:** If all links carry 100 KB/s, an entry of 1 MB still causes several epochs before the backoff holds. The first removal comes 250 ms into the transfer:
+  each packet takes 80 ms there, so the sender is silent before any receiver has measured the link. `keepsItsMembersDuringALargeAppendIfAllLinksAreBelowTheMinimumRate` is the marked test.
+  The entry commits within two minutes in ten of ten seeds since the [tolerated delay](../change-cost.md) follows the slowest link, and in nine before.
 - **Failed attempt:** Nodes exchanged their saturated links. If those had no node in common, all progress counted, and otherwise none after 3 s. On saturated links of 25 Mbit/s, epochs fell from 17 to 2 in 40 s,
   and 1 MB committed at 1 Mbit/s. But saturation does not show that other links are slow too, so slow members stayed; see t18-2. It was undone. Interleaving the logs' frames was not attempted.
 - **Second failed attempt:** It aimed at batches below 256 KiB/s, with evidence that one slow member cannot produce. If an epoch change had discarded a batch, and its offset was still uncommitted 3 s later,

@@ -27,10 +27,9 @@ public record Suspicion(
     long transferBytesPerSecond) {
 
   /**
-   * A head with a stalled disk is removed at a delay within {@code STALLED}, so that is reported in
-   * steps.
+   * The controller compares a delay with the cost of a change, so its growth is reported in steps.
    */
-  private static final int DELAY_STEP_MS = 10;
+  private static final int STEPS_PER_DOUBLING = 3;
 
   /**
    * In ascending order. The more a reconfiguration costs, the higher the severity that it needs.
@@ -95,10 +94,17 @@ public record Suspicion(
     return suspect.equals(other.suspect)
         && severity == other.severity
         && (reason == other.reason || !isCurrent())
-        && (severity != Severity.STALLED
-            || delayMs / DELAY_STEP_MS == other.delayMs / DELAY_STEP_MS)
+        && (!isCurrent()
+            || severity == Severity.FAILED
+            || computeDelayStep() == other.computeDelayStep())
         && recentSeverity == other.recentSeverity
         && slowness == other.slowness
         && unfitAsHead == other.unfitAsHead;
+  }
+
+  /** Steps begin at 50 and 100 ms, among others. */
+  private int computeDelayStep() {
+    return (int)
+        Math.floor(STEPS_PER_DOUBLING * StrictMath.log((delayMs + 0.5) / 100) / StrictMath.log(2));
   }
 }

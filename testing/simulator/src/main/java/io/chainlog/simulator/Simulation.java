@@ -238,6 +238,13 @@ public final class Simulation {
     if (!cluster.getSites().isEmpty() && loop.drawChance(0.5)) {
       var siteFault = new SiteFault(cluster, loop.drawElement(cluster.getSites()));
       if (siteFault.isTolerable(operator.listDivergedNodes())) {
+        if (cluster.getVersions().getInitialVersion() < ClusterVersion.LATEST) {
+          // Chains that were placed without sites must spread once the upgrade is finalized.
+          new RecoveryCheck(cluster, operator)
+              .waitUntil(
+                  () -> siteFault.sparesEveryChain() && operator.areChainsWhole(),
+                  () -> "a chain stays in one site after the upgrade");
+        }
         // Three or five controllers do not survive a restart together with the loss of a site.
         new RecoveryCheck(cluster, operator)
             .waitUntil(

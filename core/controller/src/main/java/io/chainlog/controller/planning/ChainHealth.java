@@ -6,6 +6,7 @@ import io.chainlog.controller.state.CopyTarget;
 import io.chainlog.controller.state.ReplicaMove;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.Predicate;
 
 /** The members of a running chain that have not failed, and which of them are due to leave. */
 public final class ChainHealth {
@@ -190,12 +191,30 @@ public final class ChainHealth {
   }
 
   static boolean isSlow(ChainView view, ReplicaView member, Slowness slowness) {
+    return countReporters(view, member, suspicion -> suspicion.slowness().isAtLeast(slowness)) >= 2
+        && view.isBusy();
+  }
+
+  /** Returns whether it is slow, and its mean delay outweighs the cost of a change. */
+  boolean isWorthReplacing(ReplicaView member) {
+    return isSlow(member, Slowness.PRESENT)
+        && countReporters(
+                view,
+                member,
+                suspicion ->
+                    suspicion.meanDelayMs()
+                        >= ChangeCost.estimateCost(view, member).getToleratedMeanMs())
+            >= 2;
+  }
+
+  private static int countReporters(
+      ChainView view, ReplicaView member, Predicate<Suspicion> condition) {
     int reporterCount = 0;
     for (ReplicaView reporter : view.replicas().values()) {
       Suspicion suspicion = reporter.node().findSuspicion(member.getIdentity());
-      reporterCount += suspicion != null && suspicion.slowness().isAtLeast(slowness) ? 1 : 0;
+      reporterCount += suspicion != null && condition.test(suspicion) ? 1 : 0;
     }
-    return reporterCount >= 2 && view.isBusy();
+    return reporterCount;
   }
 
   /**
@@ -205,7 +224,9 @@ public final class ChainHealth {
   private boolean isDueForSlownessRemoval(ReplicaView member) {
     return !view.isHead(member)
         && (!view.inBackoff() || workingMembers.size() > view.topic().chainLength())
-        && isSlow(member, Slowness.PRESENT)
+        && (workingMembers.size() > view.topic().chainLength()
+            ? isSlow(member, Slowness.PRESENT)
+            : isWorthReplacing(member))
         && ((isSlow(member, Slowness.LASTING) && view.isFullyReplicated())
             || !Admission.listStandbys(view, workingMembers, member).isEmpty());
   }

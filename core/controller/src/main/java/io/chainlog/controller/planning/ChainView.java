@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -305,10 +306,18 @@ public record ChainView(
   }
 
   public long getAppendBytesPerSecond() {
+    return findHighestRate(ReplicaReport::appendBytesPerSecond);
+  }
+
+  long getAppendsPerSecond() {
+    return findHighestRate(ReplicaReport::appendsPerSecond);
+  }
+
+  private long findHighestRate(ToLongFunction<ReplicaReport> getRate) {
     return getRegisteredMembers().stream()
         .map(ReplicaView::report)
         .filter(Objects::nonNull)
-        .mapToLong(ReplicaReport::appendBytesPerSecond)
+        .mapToLong(getRate)
         .max()
         .orElse(0);
   }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Members that restarted, diverged or were declared lost, or that cannot reach the controller
  *       when their role needs it.
- *   <li>Repeatedly, the member that explains the most suspicions, if their severity justifies the
- *       cost of its removal, and their delay outweighs the log's backoff.
+ *   <li>Repeatedly, the member that explains the most suspicions, if their severity justifies its
+ *       removal, and their delay outweighs the {@link ChangeCost} and the log's backoff.
  *   <li>If the chain does not commit and nothing else explains it, the {@link StallRule}.
  * </ol>
  */
@@ -126,16 +126,27 @@ public final class FailureDetector {
         .orElse(null);
   }
 
-  /** The longer the log's backoff, the longer the delay that it tolerates: 62 ms, 250 ms or 1 s. */
   private boolean justifiesRemoval(SuspicionGraph graph, ReplicaView member) {
-    long toleratedMs = Math.min(view.backoffMs() / 16, Timeouts.MAX_TOLERATED_DELAY_MS);
-    // An overdue poll shows that it has stopped, unless slow links delay polls too.
-    boolean isDeferred =
-        graph.getLongestDelayMs(member) < toleratedMs
-            && !graph.isDisconnected(member)
-            && !(graph.isSilentSuspect(member) && new SlowLinks(view).isEmpty());
-    return !isDeferred
+    return (graph.isDisconnected(member)
+            || graph.getLongestDelayMs(member) >= computeToleratedMs(graph, member))
         && graph.assessEvidence(member).isAtLeast(getRequiredSeverity(graph, member));
+  }
+
+  /** A backoff raises the tolerated delay above the cost of a change: to 62 ms, 250 ms or 1 s. */
+  private long computeToleratedMs(SuspicionGraph graph, ReplicaView member) {
+    ChangeCost cost = ChangeCost.estimateCost(view, member);
+    long limitMs =
+        graph.hasStopped(member)
+            ? Math.clamp(
+                new SlowLinks(view).estimateQueueingMs(),
+                Timeouts.MAX_STOPPED_MS,
+                Timeouts.MAX_TOLERATED_DELAY_MS)
+            : Timeouts.MAX_TOLERATED_DELAY_MS;
+    return Math.max(
+        graph.hasOnlyDiskStall(member)
+            ? cost.getToleratedDiskStallMs()
+            : cost.getToleratedSilenceMs(),
+        Math.min(view.backoffMs() / 16, limitMs));
   }
 
   private Severity getRequiredSeverity(SuspicionGraph graph, ReplicaView member) {
@@ -149,16 +160,16 @@ public final class FailureDetector {
     if (view.isHead(member)) {
       // A new head is slow while it absorbs the clients and the backlog of the previous one.
       return (view.headAgeMs() < Timeouts.NEW_HEAD_MS && !graph.isSilentSuspect(member))
-              || graph.hasOnlyBriefDiskStall(member)
+              || (graph.hasOnlyDiskStall(member)
+                  && graph.getLongestDelayMs(member) < Timeouts.MAX_STOPPED_MS)
               || others.stream().noneMatch(other -> ChainPlanner.canBecomeHead(view, other))
           ? Severity.FAILED
           : Severity.STALLED;
     }
-    // A backlog delays every member, and healthy disks have late syncs.
+    // A backlog delays every member.
     int vacancyCount = view.topic().chainLength() - others.size();
     return Admission.listStandbys(view, remaining, member).size() >= Math.max(1, vacancyCount)
             && !view.hasBacklog()
-            && !graph.hasOnlyBriefDiskStall(member)
         ? Severity.LATE
         : Severity.STALLED;
   }

@@ -76,8 +76,8 @@ final class HandoverPlanner {
     if (complaint == HeadComplaint.OVERLOADED && canAdmit) {
       return "is not busy, but many of its clients are late";
     }
-    return health.isSlow(head, Suspicion.Slowness.LASTING)
-            || (health.isSlow(head, Suspicion.Slowness.PRESENT) && areFollowersPrompt(health))
+    return health.isWorthReplacing(head)
+            && (health.isSlow(head, Suspicion.Slowness.LASTING) || areFollowersPrompt(health))
         ? head.node().formatSlowness()
         : null;
   }

@@ -16,6 +16,8 @@ final class SlowLinks {
   /** A link above this multiple of the lowest rate has another cause, such as an earlier burst. */
   private static final double MAX_RATE_FACTOR = 1.25;
 
+  private static final long QUEUE_BYTES = 256 << 10;
+
   private final List<Link> links = new ArrayList<>();
 
   SlowLinks(ChainView view) {
@@ -43,8 +45,12 @@ final class SlowLinks {
         links.stream().filter(link -> link.receiver().isSameNode(replica)).count());
   }
 
-  boolean isEmpty() {
-    return links.isEmpty();
+  /** Returns by how much a queue on the slowest link may delay a running node's answers, or 0. */
+  long estimateQueueingMs() {
+    return links.stream()
+        .mapToLong(link -> QUEUE_BYTES * 1000 / link.bytesPerSecond())
+        .max()
+        .orElse(0);
   }
 
   /** An uplink is more often narrow than a downlink. */

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -221,7 +220,7 @@ public final class StandbyPlanner {
                     holdsSeveralLogs(holder.node())
                         && holder.node().isLive()
                         && 2 * holder.getStoredBytes() > view.getLogBytes());
-    if (awaitsFormerMember || awaitsHeadroom || getAppendRate(view) == 0) {
+    if (awaitsFormerMember || awaitsHeadroom || view.getAppendsPerSecond() == 0) {
       return null;
     }
     List<NodeView> members = view.getRegisteredMembers().stream().map(ReplicaView::node).toList();
@@ -319,15 +318,6 @@ public final class StandbyPlanner {
         && view.log().move() == null
         && view.getChain().learners().size() <= 1
         && new ChainHealth(view).countMissingMembers() == 0;
-  }
-
-  private static long getAppendRate(ChainView view) {
-    return view.getRegisteredMembers().stream()
-        .map(ReplicaView::report)
-        .filter(Objects::nonNull)
-        .mapToLong(ReplicaReport::appendsPerSecond)
-        .max()
-        .orElse(0);
   }
 
   /** Returns whether a node that still polls has been useless to a member for a long time. */

@@ -105,13 +105,15 @@ final class SuspicionGraph {
     return listEdges(member).mapToInt(edge -> edge.suspicion().delayMs()).max().orElse(0);
   }
 
-  /** A stalled disk resumes far more often than a silent node. */
-  boolean hasOnlyBriefDiskStall(ReplicaView member) {
-    return listSuspicionsOf(member).stream()
-        .allMatch(
-            found ->
-                found.reason() == Reason.DISK_STALLED
-                    && found.delayMs() < Timeouts.HEAD_DISK_STALL_MS);
+  boolean hasOnlyDiskStall(ReplicaView member) {
+    List<Suspicion> suspicions = listSuspicionsOf(member);
+    return !suspicions.isEmpty()
+        && suspicions.stream().allMatch(found -> found.reason() == Reason.DISK_STALLED);
+  }
+
+  /** Returns whether two observers agree, so that no single link explains the delay. */
+  boolean hasStopped(ReplicaView member) {
+    return listSuspicionsOf(member).size() >= 2 || isSilentSuspect(member);
   }
 
   String formatEvidence(ReplicaView member) {

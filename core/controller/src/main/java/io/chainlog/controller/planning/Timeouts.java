@@ -11,11 +11,11 @@ public final class Timeouts {
   /** How long a head may wait for a commit before a member is removed without other evidence. */
   public static final long COMMIT_STALL_MS = 1200;
 
-  /** The delay from which a member is removed, however long its log's backoff is. */
+  /** The delay from which a link's end is removed, however long its log's backoff is. */
   public static final long MAX_TOLERATED_DELAY_MS = 1000;
 
-  /** The stall of a head's disk that outweighs a change of the head. */
-  public static final long HEAD_DISK_STALL_MS = 100;
+  /** The same for a member that has stopped, however much its replacement costs. */
+  public static final long MAX_STOPPED_MS = 100;
 
   /** How long a new head keeps its role unless it has failed outright. */
   public static final long NEW_HEAD_MS = 5000;

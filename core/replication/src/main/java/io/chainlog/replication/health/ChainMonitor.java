@@ -68,7 +68,8 @@ public final class ChainMonitor {
     this.peerMonitor = peerMonitor;
     this.scheduler = scheduler;
     this.pollRequester = pollRequester;
-    this.lateClients = new LateClients(trend, scheduler.getMonotonicNanos());
+    this.lateClients =
+        new LateClients(trend, peerMonitor.getStorm(), scheduler.getMonotonicNanos());
     this.backlog = new HeadBacklog(peerMonitor.getClientQueues(), scheduler.getMonotonicNanos());
     this.lastTickNanos = scheduler.getMonotonicNanos();
     this.lastRequestNanos = scheduler.getMonotonicNanos() - IDLE_DELAY_NANOS;
@@ -163,7 +164,10 @@ public final class ChainMonitor {
     if (sample.isChainDelayed()) {
       lateClients.discountChainDelay(nowNanos - lastTickNanos);
     }
-    trend.recordCommitOffset(sample.commitOffset(), nowNanos - lastTickNanos);
+    trend.recordCommitOffset(
+        sample.commitOffset(),
+        peerMonitor.getClientQueues().getConnectionCount(),
+        nowNanos - lastTickNanos);
     lastTickNanos = nowNanos;
     updateState(nowNanos);
     markPeersIfBusy();

@@ -26,6 +26,9 @@ final class LateClients {
    */
   private static final long CONFIRMATION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** In a storm, the first clients may still wait for their handshakes with the head. */
+  private static final long STORM_CONFIRMATION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** Longer than a revocation or a change of keys takes to reach the members that have its file. */
   private static final long REJECTION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -63,6 +66,7 @@ final class LateClients {
   }
 
   private final CommitTrend trend;
+  private final ReconnectStorm storm;
 
   /** Until when each connection counts as late. */
   private final Map<Object, Long> lateEndTimes = new HashMap<>();
@@ -75,7 +79,8 @@ final class LateClients {
   private long manyLateSinceNanos;
   private int watcherCount;
 
-  LateClients(CommitTrend trend, long nowNanos) {
+  LateClients(CommitTrend trend, ReconnectStorm storm, long nowNanos) {
+    this.storm = storm;
     this.trend = trend;
     routeQueryStartNanos = nowNanos;
   }
@@ -127,12 +132,17 @@ final class LateClients {
   HeadComplaint updateComplaint(long nowNanos) {
     lateEndTimes.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
     manyLateSinceNanos = hasManyLateClients ? manyLateSinceNanos : nowNanos;
-    hasManyLateClients = !trend.isRising() && isManyClients(lateEndTimes.size());
+    boolean areManyLate = isManyClients(lateEndTimes.size());
+    if (areManyLate) {
+      storm.recordLateClients(nowNanos);
+    }
+    boolean isStorm = storm.isActive(nowNanos);
+    hasManyLateClients = areManyLate && !isStorm && !trend.isRising();
     if (nowNanos - routeQueryStartNanos >= REPORT_LIFETIME_NANOS) {
       routeQueryCounts.clear();
       routeQueryStartNanos = nowNanos;
     }
-    if (unservedReports.hasLasted(CONFIRMATION_NANOS, nowNanos)
+    if (unservedReports.hasLasted(isStorm ? STORM_CONFIRMATION_NANOS : CONFIRMATION_NANOS, nowNanos)
         || rejections.hasLasted(REJECTION_NANOS, nowNanos)) {
       return HeadComplaint.UNREACHABLE;
     }

@@ -31,9 +31,14 @@ final class MonitoredPeer {
   /** On the running clock, so that a local pause does not end it. */
   private long busyEndNanos;
 
-  MonitoredPeer(NodeIdentity identity, FailureTimeouts timeouts, long nowNanos, long runningNanos) {
+  MonitoredPeer(
+      NodeIdentity identity,
+      FailureTimeouts timeouts,
+      PeerHistory history,
+      long nowNanos,
+      long runningNanos) {
     this.timeouts = timeouts;
-    history = new PeerHistory(nowNanos);
+    this.history = history;
     session = new PeerSession(identity, runningNanos);
     releaseNanos = nowNanos;
   }

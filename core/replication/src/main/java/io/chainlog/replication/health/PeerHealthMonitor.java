@@ -63,6 +63,7 @@ public final class PeerHealthMonitor {
   private final LocalDelays local;
   private final DelayMeter delays;
   private final ClientQueueMonitor clientQueues;
+  private final ReconnectStorm storm;
   private final ReplaceableTimer timer;
 
   /** By node id. */
@@ -83,6 +84,7 @@ public final class PeerHealthMonitor {
     this.delays = new DelayMeter(scheduler.getMonotonicNanos());
     this.clientQueues =
         new ClientQueueMonitor(scheduler, environment::submitThroughClientThreads, delays);
+    this.storm = new ReconnectStorm(startNanos);
     this.timer = new ReplaceableTimer(scheduler, this::handleTick);
   }
 
@@ -98,6 +100,14 @@ public final class PeerHealthMonitor {
     return clientQueues;
   }
 
+  ReconnectStorm getStorm() {
+    return storm;
+  }
+
+  public void recordClientClose() {
+    storm.recordClose(clientQueues.getConnectionCount(), scheduler.getMonotonicNanos());
+  }
+
   public NodeDelay getDelay() {
     return delays.getDelay();
   }
@@ -107,7 +117,13 @@ public final class PeerHealthMonitor {
     long nowNanos = scheduler.getMonotonicNanos();
     MonitoredPeer peer = peers.get(identity.nodeId());
     if (peer == null) {
-      peer = new MonitoredPeer(identity, timeouts, nowNanos, local.getRunningNanos());
+      peer =
+          new MonitoredPeer(
+              identity,
+              timeouts,
+              new PeerHistory(storm, nowNanos),
+              nowNanos,
+              local.getRunningNanos());
       peers.put(identity.nodeId(), peer);
       timer.setDelay(0);
     }

@@ -24,6 +24,7 @@ final class PeerHistory {
   /** Three timeouts within about half a second reach {@link #SLOW_SCORE}. */
   private static final double SCORE_PER_TIMEOUT = 0.25;
 
+  private final ReconnectStorm storm;
   private final Probation lateProbation = new Probation(DELAY_POLICY);
   private final Probation stalledProbation = new Probation(DELAY_POLICY);
   private final Probation slowProbation = new Probation(LOAD_POLICY);
@@ -45,7 +46,8 @@ final class PeerHistory {
   private long slowSinceNanos;
   private long updateNanos;
 
-  PeerHistory(long nowNanos) {
+  PeerHistory(ReconnectStorm storm, long nowNanos) {
+    this.storm = storm;
     updateNanos = nowNanos;
   }
 
@@ -115,7 +117,8 @@ final class PeerHistory {
     if (!slow) {
       slowSinceNanos = nowNanos;
     }
-    slow = score >= (slow ? RECOVERED_SCORE : SLOW_SCORE);
+    // In a storm, the node with most clients is the slowest.
+    slow = slow ? score >= RECOVERED_SCORE : score >= SLOW_SCORE && !storm.isActive(nowNanos);
     boolean wasLasting = lasting;
     // A node that is slow but within the timeout is not worth a copy of the log.
     lasting =

@@ -154,6 +154,7 @@ public final class NodeCore {
   }
 
   public void handleClientClose(ClientConnection connection) {
+    components.getHealth().recordClientClose();
     router.handleClientClose(connection);
   }
 

@@ -1,6 +1,5 @@
 package io.chainlog.simulator.fault;
 
-import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedController;
 import io.chainlog.simulator.cluster.SimulatedNode;
@@ -37,18 +36,16 @@ public final class SiteFault {
             .filter(node -> node.isRunning() && !nodes.contains(node))
             .toList();
     return cluster.getShape().minChainLength() > 1
-        && survivesUpgrade(survivors)
         && cluster.isQuorum(
             survivors.stream().filter(node -> !divergedNodes.contains(node)).toList())
         && cluster.getNodes().subList(0, cluster.getShape().nodeCount()).stream()
             .anyMatch(survivors::contains);
   }
 
-  /** A cluster that starts at version 3 places chains without sites until its finalization. */
-  private boolean survivesUpgrade(List<SimulatedNode> survivors) {
-    return cluster.getVersions().getInitialVersion() == ClusterVersion.LATEST
-        || cluster.getChains().stream()
-            .allMatch(chain -> cluster.getMembers(chain).stream().anyMatch(survivors::contains));
+  /** Returns whether each chain has a member in another site. */
+  public boolean sparesEveryChain() {
+    return cluster.getChains().stream()
+        .noneMatch(chain -> nodes.containsAll(cluster.getMembers(chain)));
   }
 
   public void startRandomFault() {

@@ -104,6 +104,28 @@ class DetectionScenarioTest extends LoadScenario {
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsHeadWithSchedulingDelaysAtHighAppendRate() {
+    startChainWithSteadyLoad();
+    IntConsumer appends =
+        _ -> IntStream.range(0, 8).forEach(_ -> sendAppend(nodeA, createRequestId()));
+    runLoad(2_000, appends);
+
+    runLoad(2_000, appends.andThen(createSchedulingDelays(nodeA, 0)));
+
+    assertThat(getChain().epoch()).isEqualTo(1);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsHeadThatIsSlowBecauseItsClientsAllReconnect() {
+    startChainWithSteadyLoad();
+    reconnectClients();
+
+    runLoad(2_000, createSchedulingDelays(nodeA, 0));
+
+    assertThat(getChain().epoch()).isEqualTo(1);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
   void removesPausedMemberAsSoonAtAHighAppendRate(RepetitionInfo repetition) {
     startBusyChain();
     IntConsumer appends =
@@ -339,9 +361,34 @@ class DetectionScenarioTest extends LoadScenario {
     assertThat(getChain().epoch()).isEqualTo(1);
   }
 
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsHeadWhoseClientsAreLateBecauseTheyAllReconnect() {
+    startBusyChain();
+    reconnectClients();
+
+    runLoad(3_000, createLateClients(10));
+
+    assertThat(getChain().epoch()).isEqualTo(1);
+  }
+
+  @RepeatedTest(1)
+  void keepsHeadUntilTheBacklogOfAReconnectStormHasDrained() {
+    startBusyChain();
+    reconnectClients();
+    IntConsumer lateClients = createLateClients(10);
+
+    runLoad(12_000, lateClients);
+    assertThat(getChain().epoch()).as("epoch during the backlog").isEqualTo(1);
+
+    runFor(14_000);
+    runLoad(1_500, lateClients);
+    assertThat(getMembers()).containsExactly(nodeB, nodeC, nodeA);
+  }
+
   @RepeatedTest(1)
   void keepsHeadThatLooksUpTheResentAppendsOfAReconnectStorm() {
     startBusyChain();
+    reconnectClients();
     // Without a pending write, the stall delays only reads.
     runFor(3_000);
     nodeA.stallDisk();
@@ -388,6 +435,15 @@ class DetectionScenarioTest extends LoadScenario {
   /** As beside CPU-bound processes, the node often waits, but never long enough to stall. */
   private static IntConsumer createSchedulingDelays(SimulatedNode node, int startMs) {
     return createStutter(node, startMs, 14, SCHEDULING_PERIOD_MS);
+  }
+
+  private void reconnectClients() {
+    for (int index = 0; index < 400; index++) {
+      var reconnecting = new WireClient(cluster, "reconnecting-client");
+      reconnecting.sendRequest(nodeB, id -> new Request.GetRoute(id, LOG_ID));
+      runLoad(2);
+      reconnecting.closeConnection(nodeB);
+    }
   }
 
   /** As if its core thread or its connections had a backlog. */

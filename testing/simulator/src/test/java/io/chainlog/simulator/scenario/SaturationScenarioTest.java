@@ -7,6 +7,7 @@ import io.chainlog.simulator.cluster.CostModel;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.workload.Fleet;
 import io.chainlog.storage.StorageOptions;
+import io.chainlog.testkit.ExpectedFailure;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
@@ -16,6 +17,9 @@ class SaturationScenarioTest extends Scenario {
 
   /** Appends a second at which the head is saturated if each has its own read and write. */
   private static final int UNBATCHED_CAPACITY = 2_500;
+
+  /** The same if a backlog lets appends share them. */
+  private static final int BATCHED_CAPACITY = 8_400;
 
   private static final int NORMAL_RATE = UNBATCHED_CAPACITY * 6 / 10;
 
@@ -32,6 +36,20 @@ class SaturationScenarioTest extends Scenario {
 
     assertThat(fleet.runLoad(NORMAL_RATE, 8_000).backlogCount()).isLessThan(NORMAL_RATE / 2);
     assertRecovery();
+  }
+
+  /** The timeout is 1.5 times the backlog over the spare capacity, plus the handshakes. */
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "saturated-reconnect", message = "longest wait after the drain")
+  void drainsTheBacklogOfAnOutageAtSeventyPercentLoad() {
+    startFleet();
+    int rate = BATCHED_CAPACITY * 7 / 10;
+    fleet.runOutage(rate, 3_000);
+    fleet.runLoad(rate, 12_000);
+
+    assertThat(fleet.runLoad(rate, 2_000).maxWaitMs())
+        .as("longest wait after the drain")
+        .isLessThan(1_000);
   }
 
   @RepeatedTest(1)

@@ -13,6 +13,7 @@ import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -173,15 +174,30 @@ class SlowLinkScenarioTest extends LoadScenario {
     assertThat(appendWithin(LOG_ID, 1 << 20, 10_000)).isTrue();
   }
 
-  @RepeatedTest(1)
+  @RepeatedTest(SEED_COUNT)
   void commitsLargeAppendIfAllLinksAreBelowTheMinimumRate() {
+    startClusterWithVerySlowLinks();
+
+    assertThat(appendWithin(LOG_ID, 1 << 20, 120_000)).as("append below the minimum rate").isTrue();
+  }
+
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "large-entry-on-slow-links", message = "epoch during the transfer")
+  void keepsItsMembersDuringALargeAppendIfAllLinksAreBelowTheMinimumRate() {
+    startClusterWithVerySlowLinks();
+
+    sendLargeEntry(1 << 20);
+    runFor(5_000);
+
+    assertThat(getChain().epoch()).as("epoch during the transfer").isEqualTo(1);
+  }
+
+  private void startClusterWithVerySlowLinks() {
     startChain(3);
     cluster.addNode();
     cluster.addNode();
     warmUp();
     cluster.getNodes().forEach(node -> network.setBandwidth(node.getName(), 100_000));
-
-    assertThat(appendWithin(LOG_ID, 1 << 20, 120_000)).as("append below the minimum rate").isTrue();
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)

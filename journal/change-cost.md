@@ -1,0 +1,47 @@
+# A change must save more than it costs
+
+The rules are in [docs/failure-detection.md](../docs/failure-detection.md#the-cost-of-a-change).
+
+## Problem
+
+On separate virtual machines, members of a log at 21,000 appends/s were swapped without a fault in 6 of 10 runs ([peak.md](peak.md)): for syncs of 45 to 72 ms, for pauses of 13 to 19 ms,
+and as slow at a mean sync of 2 to 6 ms. Each swap cost 100 ms or more. The timeout follows what happens in three of ten seconds, and these delays were rarer.
+After four such swaps, a frozen head stayed for 457 ms: the backoff tolerated 1 s, and the exception for an overdue poll did not apply, most likely because one link had reported a slow transfer.
+
+## Options
+
+| Estimate of the cost | Verdict |
+| --- | --- |
+| From the log's rate alone, as in 1.1.0 | Not restored. It is wrong by a factor of five between one machine and separate ones. |
+| The duration of the log's last change | Not built. The first change of a log has no estimate, and most logs never need a second. |
+| A multiple of the commit latency | Not built. A slow member raises that latency, and so would excuse itself. |
+| A longer memory for the timeout's tail | Not built. A heavy tail keeps setting records, and each real fault would slow the next detection. |
+| **A multiple of the other replicas' sync time plus round trip** | Chosen. Every poll already carries both, so no format changed. |
+
+A change is a fixed sequence of syncs and round trips. In the simulator a swap takes 6 to 8 ms at 1.3 ms for a step, which gave the count of 8.
+One constant is not measured for each log: the rate of 10,000 appends/s at which the backlog doubles the cost. The head's utilization would be the exact input, but a head near saturation
+would then never be replaced in time, and the estimate is limited to 50 ms anyway.
+
+Waiting as long as the change costs is at most twice as bad as knowing the future. The limit of 50 ms for silence gives up part of that on purpose, because the target is the worst wait.
+
+## Wrong guesses
+
+- **16 steps, and a term for the rate that is added.** On the simulator's fast network a paused follower then cost 23 to 28 ms, above the 20 of `StandbyScenarioTest`.
+- **That the test of the backoff reproduced the frozen head.** It passed without the fix, because its entry was small and no link had reported a slow transfer. With 1 MB it waits 1,054 to 1,059 ms without the fix.
+
+## Reconnect storms
+
+[The failure policy](failure-policy.md) had deleted the followers' detector of storms together with four tests, and all four failed when they were restored. The head's report covers only waits in its own threads.
+`ReconnectStorm` counts closed connections again, now relative to the open ones, and lasts while many clients stay late.
+One restored test also needed `CommitTrend` to tell a resumed load from the end of an outage: after 10 s without an answer a client has a new connection.
+
+## What each part gains, in the simulator
+
+| Part | Test | Without | With |
+| --- | --- | --- | --- |
+| The cost | `NoisyMachineScenarioTest.keepsAllMembersThroughNoise` | 1 to 4 changes in 20 s, in each of ten seeds at 500 appends/s | 0 in three seeds at 4,500 appends/s |
+| The limit of the backoff | `removesPausedHeadSoonDuringABackoffOnLinksThatHaveDelayedATransfer` | 1,054 to 1,059 ms | Under 180 ms |
+| The cost's rate | `DetectionScenarioTest.keepsHeadWithSchedulingDelaysAtHighAppendRate` | A handover in 3 of 3 seeds | None |
+| The storm | `keepsHeadUntilTheBacklogOfAReconnectStormHasDrained` | 2 handovers | None |
+
+`MachineNoise` ends its distributions at the longest delays that the runs above showed. A longer delay still causes a change, as it should.
