@@ -42,6 +42,12 @@ public final class Sockets {
   private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
 
   /**
+   * Closes an accepted connection whose peer takes no data. TCP sends no keepalive probe while it
+   * retransmits a heartbeat or a response, which it does for 15 minutes.
+   */
+  private static final int SILENT_PEER_TIMEOUT_MS = 150_000;
+
+  /**
    * Without this limit the kernel queues megabytes, so that a backlog is invisible to the node and
    * a replay goes on using the link after it was slowed. A lower one leaves a busy link idle
    * whenever its thread is a few milliseconds late.
@@ -152,8 +158,12 @@ public final class Sockets {
       Consumer<Channel> initializer)
       throws IOException {
     address.checkExposure(security.getConfig());
+    var bootstrap = new ServerBootstrap();
+    if (Epoll.isAvailable()) {
+      bootstrap.childOption(EpollChannelOption.TCP_USER_TIMEOUT, SILENT_PEER_TIMEOUT_MS);
+    }
     ChannelFuture bound =
-        new ServerBootstrap()
+        bootstrap
             .group(acceptGroup, workerGroup)
             .channelFactory(EventLoops::createServerSocketChannel)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)

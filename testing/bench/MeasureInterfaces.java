@@ -1,0 +1,207 @@
+import module java.base;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.LogName;
+import io.chainlog.client.queue.DiskQueue;
+import io.chainlog.launcher.LocalCluster;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.chainlog.platform.EventLoops;
+import java.net.http.HttpClient;
+
+/** The cases of {@code measure-interfaces}. Each is a closed loop on one log, and on one node. */
+final class MeasureInterfaces {
+  static final LogName LOG = new LogName("default", 0);
+  static final int CONNECTION_COUNT = 32;
+  static final int BATCH_CALLER_COUNT = 8;
+
+  /** One call, which returns how many operations have succeeded. */
+  interface Operation {
+    long runOperation(long index) throws Exception;
+  }
+
+  final MeasureIsolation clients = new MeasureIsolation();
+  final LongAdder successCount = new LongAdder();
+  Path directory;
+  Duration duration;
+  String token;
+
+  /** Takes the cluster's directory, the seconds to measure, and the cases. */
+  void main(String[] arguments) throws Exception {
+    directory = Path.of(arguments[0]);
+    duration = Duration.ofSeconds(Integer.parseInt(arguments[1]));
+    clients.cluster = LocalCluster.openCluster(directory);
+    token = clients.issueCredential();
+    for (String name : Arrays.copyOfRange(arguments, 2, arguments.length)) {
+      String[] fields = name.split(":");
+      String clientId = name.replace(':', '-') + "-" + System.nanoTime();
+      String result =
+          switch (fields[0]) {
+            case "https" -> measureConnections(clientId);
+            case "native" -> measureNative(clientId, Integer.parseInt(fields[1]));
+            case "batch" -> measureBatches(clientId, Integer.parseInt(fields[1]));
+            case "queue" ->
+                measureQueue(clientId, Integer.parseInt(fields[1]), Integer.parseInt(fields[2]));
+            default -> throw new IllegalArgumentException("unknown case=" + name);
+          };
+      IO.println("%-16s %s".formatted(name, result));
+    }
+    Runtime.getRuntime().halt(0);
+  }
+
+  /** Each append has a full handshake. Meanwhile one open connection asks for the health. */
+  String measureConnections(String clientId) throws Exception {
+    String address = clients.cluster.getNodes().getFirst().getHttpAddress();
+    HttpClient http = clients.createHttpClient();
+    var healthRequest =
+        java.net.http.HttpRequest.newBuilder(URI.create("https://" + address + "/health")).build();
+    var healthMs = new CopyOnWriteArrayList<Double>();
+    SslContext tls =
+        SslContextBuilder.forClient()
+            .trustManager(clients.getAuthorityFile().toFile())
+            .endpointIdentificationAlgorithm(null)
+            .build();
+    EventLoopGroup group = EventLoops.createGroup("load", 8);
+    var operations = new ArrayList<Operation>();
+    operations.add(
+        _ -> {
+          long startNanos = System.nanoTime();
+          http.send(healthRequest, java.net.http.HttpResponse.BodyHandlers.discarding());
+          healthMs.add((System.nanoTime() - startNanos) / 1e6);
+          Thread.sleep(10);
+          return 0;
+        });
+    for (int caller = 0; caller < CONNECTION_COUNT; caller++) {
+      String request =
+          "POST /v1/topics/default/append?log=0&client_id=%s-%d&request_id=%%d HTTP/1.1\r\nAuthorization: Bearer %s\r\nConnection: close\r\nContent-Length: 1000\r\n\r\n%s"
+              .formatted(clientId, caller, token, "x".repeat(1000));
+      operations.add(index -> sendOnNewConnection(group, tls, address, request.formatted(index)));
+    }
+    String rate = measureRate(operations);
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    List<Double> sorted = healthMs.stream().skip(healthMs.size() / 2).sorted().toList();
+    return "%s, health p50 %.1f ms, max %.1f ms"
+        .formatted(rate, sorted.get(sorted.size() / 2), sorted.getLast());
+  }
+
+  /** Without a peer's name, the client resumes no session. */
+  static long sendOnNewConnection(
+      EventLoopGroup group, SslContext tls, String address, String request) throws Exception {
+    var response = new StringBuffer();
+    URI uri = URI.create("https://" + address);
+    Channel channel =
+        new Bootstrap()
+            .group(group)
+            .channelFactory(EventLoops::createSocketChannel)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel added) {
+                    added
+                        .pipeline()
+                        .addLast(
+                            tls.newHandler(ByteBufAllocator.DEFAULT),
+                            new SimpleChannelInboundHandler<ByteBuf>() {
+                              @Override
+                              protected void channelRead0(
+                                  ChannelHandlerContext context, ByteBuf bytes) {
+                                response.append(bytes.toString(StandardCharsets.UTF_8));
+                              }
+                            });
+                  }
+                })
+            .connect(uri.getHost(), uri.getPort())
+            .sync()
+            .channel();
+    channel.writeAndFlush(Unpooled.copiedBuffer(request, StandardCharsets.UTF_8));
+    channel.closeFuture().sync();
+    return response.indexOf("\"acknowledged\"") >= 0 ? 1 : 0;
+  }
+
+  String measureNative(String clientId, int payloadBytes) throws Exception {
+    var payload = new byte[payloadBytes];
+    try (ChainlogClient client = clients.connectClient(token, clientId)) {
+      return measureRate(
+          List.of(
+              index -> {
+                client.append(
+                    LOG, index, payload, result -> successCount.add(result.isAcknowledged() ? 1 : 0));
+                return 0;
+              }));
+    }
+  }
+
+  /** A batch has 1 MB of payloads, or 10,000 entries. */
+  String measureBatches(String clientId, int payloadBytes) throws Exception {
+    int entryCount = Math.clamp(1_000_000 / payloadBytes, 1, 10_000);
+    byte[] body =
+        IntStream.range(0, entryCount)
+            .mapToObj(
+                ("{\"request_id\":%d,\"payload\":\"" + "x".repeat(payloadBytes) + "\"}\n")::formatted)
+            .collect(Collectors.joining())
+            .getBytes(StandardCharsets.UTF_8);
+    var operations = new ArrayList<Operation>();
+    for (int caller = 0; caller < BATCH_CALLER_COUNT; caller++) {
+      // Each client has one thread for all its connections.
+      HttpClient http = clients.createHttpClient();
+      String target = "default/append-batch?log=0&client_id=%s-%d-".formatted(clientId, caller);
+      operations.add(
+          index -> clients.postBody(http, token, 0, target + index, body).join() ? entryCount : 0);
+    }
+    return measureRate(operations);
+  }
+
+  String measureQueue(String clientId, int threadCount, int payloadBytes) throws Exception {
+    var payload = new byte[payloadBytes];
+    try (DiskQueue queue =
+        DiskQueue.open(
+            directory.resolveSibling(clientId),
+            Long.MAX_VALUE / 2,
+            clients.cluster.createClientOptions().setCredential(token).build(),
+            clientId,
+            _ -> {})) {
+      Operation enqueue =
+          _ -> {
+            queue.enqueueEvent(LOG, payload);
+            return 1;
+          };
+      return measureRate(Collections.nCopies(threadCount, enqueue));
+    }
+  }
+
+  /** Repeats each operation on a thread of its own. */
+  String measureRate(List<Operation> operations) throws Exception {
+    var isRunning = new AtomicBoolean(true);
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      var ends = new ArrayList<Future<?>>();
+      for (Operation operation : operations) {
+        ends.add(
+            executor.submit(
+                () -> {
+                  for (long index = 0; isRunning.get(); index++) {
+                    successCount.add(operation.runOperation(index));
+                  }
+                  return null;
+                }));
+      }
+      Thread.sleep(duration);
+      long earlierCount = successCount.sum();
+      Thread.sleep(duration);
+      long rate = (successCount.sum() - earlierCount) / duration.toSeconds();
+      isRunning.set(false);
+      for (Future<?> end : ends) {
+        end.get();
+      }
+      return rate + "/s";
+    }
+  }
+}
