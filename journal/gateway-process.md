@@ -49,6 +49,13 @@ A table cannot go back, so a gateway whose table is from a history that the cont
 The cost is that a gateway's certificate can append and read everything. Admin requests go on a connection with the caller's token.
 I first meant to refuse them. But gateways are the only Kafka brokers, so no Kafka client could then have created a topic.
 
+### Limiting the certificate
+
+| Option | Verdict |
+| --- | --- |
+| Each link presents a caller's token for each topic and action that it uses | A stolen certificate alone would then be useless, but not a gateway that was taken over, which sees those tokens. The client that HTTP and Kafka share would have to present and renew them too, and Kafka's coordinator works without a caller. Not built. |
+| **The certificate names actions and topics** | Nodes check it as they check a token, at no cost for each append. A gateway for trucks can then read nothing. It can still use any client id, and without the flags the certificate is as wide as before. |
+
 ## Internal addresses
 
 A further advertised address for relays would be one more setting that is wrong by default. Instead the peer port also takes the client

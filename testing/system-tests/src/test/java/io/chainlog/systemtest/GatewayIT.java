@@ -26,6 +26,7 @@ import io.chainlog.systemtest.support.VerifiedLoad;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.security.CertificateRole;
 import io.chainlog.transport.security.ClusterAuthority;
+import io.chainlog.transport.security.GatewayScope;
 import io.chainlog.transport.security.Permissions;
 import io.chainlog.transport.security.SecurityConfig;
 import io.chainlog.transport.security.SecurityContext;
@@ -219,6 +220,37 @@ final class GatewayIT {
       assertThat(exchangeFrames(gateway, node.getPeerAddress(), handshake, 1).getFirst())
           .contains("a gateway's certificate does not allow purpose=REPLICATION");
     }
+  }
+
+  @Test
+  void limitsAGatewayToTheScopeOfItsCertificate() throws Exception {
+    Path securityDirectory = cluster.getDirectory().resolve("gateway-security");
+    try {
+      restartGateways(
+          securityDirectory, new GatewayScope(Set.of(Permissions.Action.APPEND), List.of("def*")));
+      try (var client = connectClient(adminToken, "scoped")) {
+        assertThat(appendEntry(client, 0).isAcknowledged()).isTrue();
+        assertThatThrownBy(() -> client.read(DEVICE_LOG, 0, 1).join())
+            .hasMessageContaining("does not allow");
+      }
+      restartGateways(
+          securityDirectory, GatewayScope.UNLIMITED.replaceValues(Set.of(), List.of("other")));
+      try (var client = connectClient(adminToken, "scoped")) {
+        assertThat(appendEntry(client, 1).toString()).contains("PERMISSION_DENIED");
+      }
+    } finally {
+      restartGateways(securityDirectory, GatewayScope.UNLIMITED);
+    }
+  }
+
+  private void restartGateways(Path securityDirectory, GatewayScope scope) throws Exception {
+    cluster.getGateways().forEach(LocalProcess::killProcess);
+    authority.writeDirectory(
+        securityDirectory, scope, List.of("127.0.0.1", "localhost"), Duration.ofHours(1));
+    for (LocalProcess gateway : cluster.getGateways()) {
+      gateway.startProcess();
+    }
+    waitForGateways(cluster.getGateways().toArray(LocalProcess[]::new));
   }
 
   /** A gateway has no right to do that, so it must use the caller's. */

@@ -10,7 +10,6 @@ import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DeclaredEpochs;
 import io.chainlog.replication.DroppedAppends;
 import io.chainlog.replication.ForwardedStreams;
-import io.chainlog.transport.security.Credential;
 import io.chainlog.transport.security.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -74,7 +73,7 @@ final class ClientChannel implements ClientConnection {
     Permissions permissions = session.credential().permissions();
     // A forwarder names the principal of each stream, so it must be a gateway or an administrator.
     this.forwardedStreams =
-        session.credential().equals(Credential.GATEWAY)
+        session.credential().isGateway()
                 || permissions.allowsActionOnAllTopics(Permissions.Action.ADMIN)
             ? new ForwardedStreams(this)
             : null;

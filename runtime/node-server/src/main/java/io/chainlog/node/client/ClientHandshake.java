@@ -10,10 +10,8 @@ import io.chainlog.protocol.Response;
 import io.chainlog.protocol.ResponseCodec;
 import io.chainlog.transport.security.AuthenticationException;
 import io.chainlog.transport.security.CertificateRole;
-import io.chainlog.transport.security.Credential;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.security.SecureRandom;
@@ -153,7 +151,7 @@ final class ClientHandshake extends ByteToMessageDecoder {
         new ClientSession(
             hello.credential(),
             isInternal && hello.credential().isEmpty()
-                ? getCertificateCredential(context.channel())
+                ? CertificateRole.getRemoteCredential(context.channel())
                 : security.authenticateClient(hello.credential()),
             keyGeneration,
             port.topicGeneration().get(),
@@ -173,12 +171,6 @@ final class ClientHandshake extends ByteToMessageDecoder {
             session.options(),
             RANDOM.nextLong() | 1,
             port.site()));
-  }
-
-  private static Credential getCertificateCredential(Channel channel) {
-    return CertificateRole.getRemoteRole(channel) == CertificateRole.GATEWAY
-        ? Credential.GATEWAY
-        : Credential.UNRESTRICTED;
   }
 
   private void refuseConnection(ChannelHandlerContext context, ErrorCode code, String message) {

@@ -175,6 +175,9 @@ final class RequestDispatcher {
       case Request.FindRequest query ->
           authorizeLog(
               refuser, query.logId(), topic -> allowsLookup(permissions, topic, query.clientId()));
+      // A gateway that only appends tests a chain with this query.
+      case Request.GetOffsetRange query when client.getSession().credential().isGateway() ->
+          authorizeLog(refuser, query.logId(), permissions::coversTopic);
       case Request.LogRequest read ->
           authorizeLog(
               refuser, read.logId(), topic -> permissions.allowsAction(Action.READ, topic));

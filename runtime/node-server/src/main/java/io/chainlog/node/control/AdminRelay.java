@@ -129,7 +129,8 @@ public final class AdminRelay {
 
   /** The first consumer group of a cluster needs the topic in which it commits its offsets. */
   private static boolean isAllowedToGateway(AdminRequest request, Credential credential) {
-    return credential.equals(Credential.GATEWAY)
+    return credential.isGateway()
+        && credential.permissions().allowsAction(Action.APPEND, TopicNames.CHECKPOINTS)
         && (request instanceof AdminRequest.GetRevision
             || (request instanceof AdminRequest.CreateTopic create
                 && create.topic().equals(TopicNames.CHECKPOINTS)));

@@ -6,16 +6,17 @@ import java.security.cert.X509Certificate;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 
 /** What a certificate of the cluster's authority allows, which its subject states. */
 public enum CertificateRole {
   /** A node or a controller. Every subject but that of a gateway means this. */
   MEMBER,
 
-  /** May follow the chain table, and append and read for its clients. */
+  /**
+   * May follow the chain table, and append and read for its clients within a {@link GatewayScope}.
+   */
   GATEWAY;
-
-  static final X500Principal GATEWAY_SUBJECT = new X500Principal("CN=chainlog gateway");
 
   /** Also matches a subject to which another tool has added attributes. */
   private static final Pattern GATEWAY_NAME =
@@ -31,11 +32,24 @@ public enum CertificateRole {
    * Without TLS it is {@link #MEMBER}.
    */
   public static CertificateRole getRemoteRole(Channel channel) {
+    X509Certificate certificate = findRemoteCertificate(channel);
+    return certificate == null ? MEMBER : getRole(certificate);
+  }
+
+  /** Returns the rights of the server at the other end of such a connection. */
+  public static Credential getRemoteCredential(Channel channel) {
+    X509Certificate certificate = findRemoteCertificate(channel);
+    return certificate == null || getRole(certificate) == MEMBER
+        ? Credential.UNRESTRICTED
+        : Credential.createGatewayCredential(GatewayScope.readScope(certificate));
+  }
+
+  private static @Nullable X509Certificate findRemoteCertificate(Channel channel) {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
     try {
       return tls == null
-          ? MEMBER
-          : getRole((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+          ? null
+          : (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
     } catch (SSLPeerUnverifiedException exception) {
       throw new IllegalStateException("no certificate from " + channel.remoteAddress(), exception);
     }

@@ -41,6 +41,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** An authority directory, which issues member certificates and client credentials. */
 public final class ClusterAuthority {
@@ -121,6 +122,25 @@ public final class ClusterAuthority {
   public void writeDirectory(
       Path memberDirectory, CertificateRole role, List<String> hosts, Duration validity)
       throws IOException {
+    writeDirectory(
+        memberDirectory,
+        role == CertificateRole.GATEWAY ? readGatewayScope(memberDirectory) : null,
+        hosts,
+        validity);
+  }
+
+  /** Returns the scope of the directory's certificate, which a renewal must not widen unasked. */
+  public static GatewayScope readGatewayScope(Path gatewayDirectory) throws IOException {
+    Path file = gatewayDirectory.resolve(SecurityFiles.MEMBER_CERTIFICATE);
+    return DurableFiles.isPresent(file)
+        ? GatewayScope.readScope(SecurityFileReader.readCertificates(file).getFirst())
+        : GatewayScope.UNLIMITED;
+  }
+
+  /** Writes a gateway's directory with {@code scope}, or a member's if that is null. */
+  public void writeDirectory(
+      Path memberDirectory, @Nullable GatewayScope scope, List<String> hosts, Duration validity)
+      throws IOException {
     if (hosts.isEmpty()) {
       throw new IllegalArgumentException("a member certificate needs at least one host");
     }
@@ -130,8 +150,8 @@ public final class ClusterAuthority {
     X509Certificate authority =
         SecurityFileReader.readCertificates(getCaCertificateFile()).getFirst();
     checkMemberDirectory(memberDirectory, authority);
-    checkRole(memberDirectory, role);
-    boolean isGateway = role == CertificateRole.GATEWAY;
+    boolean isGateway = scope != null;
+    checkRole(memberDirectory, isGateway ? CertificateRole.GATEWAY : CertificateRole.MEMBER);
     List<String> sharedFiles =
         listFilesToCopy(memberDirectory).stream()
             .filter(file -> !isGateway || file.equals(SecurityFiles.CA_CERTIFICATE))
@@ -144,7 +164,7 @@ public final class ClusterAuthority {
       var builder =
           startCertificate(
                   authority.getSubjectX500Principal(),
-                  isGateway ? CertificateRole.GATEWAY_SUBJECT : MEMBER_SUBJECT,
+                  scope != null ? scope.createSubject() : MEMBER_SUBJECT,
                   keys.getPublic(),
                   validity)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))

@@ -16,7 +16,6 @@ import java.util.Date;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -29,17 +28,20 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
   public static final Credential UNRESTRICTED =
       new Credential("", Permissions.UNRESTRICTED, Instant.MAX);
 
-  /** Stands for a gateway's certificate. It has no token, and cannot be issued. */
-  public static final Credential GATEWAY =
-      new Credential(
-          "gateway",
-          new Permissions(Set.of(Action.APPEND, Action.READ), List.of("*"), "*"),
-          Instant.MAX);
-
+  private static final String GATEWAY_ID = "gateway";
   private static final int MAX_TOKEN_LENGTH = 8192;
 
   /** An issuer that sets {@code nbf} to its present time may be this far ahead of a node. */
   private static final Duration ISSUER_CLOCK_TOLERANCE = Duration.ofMinutes(5);
+
+  /** Stands for a gateway's certificate. No token has its expiry, so it cannot be issued. */
+  static Credential createGatewayCredential(GatewayScope scope) {
+    return new Credential(GATEWAY_ID, scope.createPermissions(), Instant.MAX);
+  }
+
+  public boolean isGateway() {
+    return id.equals(GATEWAY_ID) && expiresAt.equals(Instant.MAX);
+  }
 
   String signToken(byte[] key) {
     var claims =

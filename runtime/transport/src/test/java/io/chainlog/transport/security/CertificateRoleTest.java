@@ -1,5 +1,6 @@
 package io.chainlog.transport.security;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.platform.SecurityFileReader;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,25 @@ class CertificateRoleTest {
             () ->
                 authority.writeDirectory(memberDirectory, CertificateRole.GATEWAY, HOSTS, VALIDITY))
         .hasMessageContaining("is a member directory");
+  }
+
+  @Test
+  void keepsTheScopeOfAGatewayThroughARenewal() throws IOException {
+    var scope = new GatewayScope(Set.of(Permissions.Action.APPEND), List.of("Events", "scans-*"));
+    authority.writeDirectory(gatewayDirectory, scope, HOSTS, VALIDITY);
+    authority.writeDirectory(gatewayDirectory, CertificateRole.GATEWAY, HOSTS, VALIDITY);
+
+    assertThat(ClusterAuthority.readGatewayScope(gatewayDirectory)).isEqualTo(scope);
+  }
+
+  @Test
+  void refusesAScopeThatASubjectCannotState() {
+    assertThatThrownBy(
+            () -> GatewayScope.UNLIMITED.replaceValues(Set.of(), List.of("a,OU=topic:*")))
+        .hasMessageContaining("expected topic names");
+    assertThatThrownBy(
+            () -> GatewayScope.UNLIMITED.replaceValues(Set.of(Permissions.Action.ADMIN), List.of()))
+        .hasMessageContaining("can allow append and read");
   }
 
   @Test

@@ -1,14 +1,20 @@
 package io.chainlog.cli.security;
 
 import io.chainlog.cli.support.OutputOptions;
-import io.chainlog.transport.security.CertificateRole;
 import io.chainlog.transport.security.ClusterAuthority;
+import io.chainlog.transport.security.GatewayScope;
+import io.chainlog.transport.security.Permissions;
 import io.chainlog.transport.security.SecurityFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,6 +24,29 @@ import picocli.CommandLine.Option;
 public final class CertificateCommand {
   record Created(
       String authorityDir, String securityDir, String caFile, boolean authorityCreated) {}
+
+  static final class GatewayOptions {
+    @Option(
+        names = "--gateway",
+        required = true,
+        description = "Write a gateway's directory, which cannot replicate or sign credentials.")
+    boolean isSelected;
+
+    @Option(
+        names = "--allow",
+        paramLabel = "ACTION",
+        split = ",",
+        description = "Limits the gateway to append or read. A renewal keeps the limit.")
+    Set<Permissions.Action> actions = new HashSet<>();
+
+    @Option(
+        names = "--topics",
+        paramLabel = "TOPIC",
+        split = ",",
+        description =
+            "Limits the gateway to these names, or prefixes that end in *. A renewal keeps the limit.")
+    List<String> topicPatterns = new ArrayList<>();
+  }
 
   @Command(
       name = "create",
@@ -49,21 +78,18 @@ public final class CertificateCommand {
               defaultValue = "365d",
               description = "Default: 365d.")
           Duration validity,
-      @Option(
-              names = "--gateway",
-              description =
-                  "Write a gateway's directory, which cannot replicate or sign credentials.")
-          boolean gateway,
+      @ArgGroup(exclusive = false) @Nullable GatewayOptions gateway,
       @Mixin OutputOptions output)
       throws IOException {
+    GatewayScope scope =
+        gateway == null || !gateway.isSelected
+            ? null
+            : ClusterAuthority.readGatewayScope(memberDirectory)
+                .replaceValues(gateway.actions, gateway.topicPatterns);
     boolean isNewAuthority =
         !Files.exists(authorityDirectory.resolve(SecurityFiles.CA_CERTIFICATE));
     ClusterAuthority authority = ClusterAuthority.createOrOpenAuthority(authorityDirectory);
-    authority.writeDirectory(
-        memberDirectory,
-        gateway ? CertificateRole.GATEWAY : CertificateRole.MEMBER,
-        hosts,
-        validity);
+    authority.writeDirectory(memberDirectory, scope, hosts, validity);
     Path caFile = authority.getCaCertificateFile();
     output.printResult(
         new Created(
@@ -77,7 +103,7 @@ public final class CertificateCommand {
                         ? "Created a NEW authority in %s. No existing cluster accepts its files; to renew, give that cluster's --authority."
                         : "Signed by the existing authority in %s.")
                     .formatted(authorityDirectory.toAbsolutePath()),
-                (gateway ? "For gateways:              " : "For nodes and controllers: ")
+                (scope != null ? "For gateways:              " : "For nodes and controllers: ")
                     + "--security-dir "
                     + memberDirectory,
                 "For clients:               --ca-file " + caFile));
