@@ -69,6 +69,20 @@ A backup shows neither the topics that were created after it nor its own earlier
 A batch counts at most 2^31 offsets, so that gap had 15,300 batches and 611 KB in January 2027 in the simulator, and gains as much each year. A copy fetched one gap batch at a time, and had
 not finished after 60 simulated seconds. It now takes a gap as one stripe, in under 1,000 fetches. Two restores also got nearly equal epochs and table versions, which now rise with the seconds too.
 
+## The offset limit
+
+A restored history started at that offset, so its first gap passed it; see [second-restore-offsets](bugs/second-restore-offsets.md). The options were reasoned, not measured.
+
+| Option | Assessment |
+| --- | --- |
+| A faster clock, or a margin | The first restore uses the same margin, so its gaps still pass it. The stored gap grows with the rate. |
+| Refuse gaps until the time has caught up | A re-creation would wait for 17 minutes after a restore, and an adoption for 28 hours. |
+| **Keep every reservation at or below that offset** | Chosen. A gap ends at a reservation, so it needs no rule and no wait of its own. |
+
+A cluster that was never restored is 3 * 10^13 below the limit and does not notice it. A restored log starts at the limit, which moves away at 1,000,000 offsets a second.
+A reservation rises only if that doubles what the log has left, so an idle topic rewrites the catalogs about ten times until it has a whole step again.
+The limit counts milliseconds, or the first append after a restore would wait for the next second.
+
 ## Checkpoints
 
 A gap without request ids may have held a write to any register of its log. Every older value is therefore lost, and every absent one, or a group would reset to `latest`.
@@ -81,6 +95,7 @@ can wait through the loss. A mark in the entry would change stored values. A cop
 ## What failed
 
 - The first version created a topic with an empty reservation, which the next decision raised. That delayed the first append, and shifted every simulated run.
+  It has returned, because that delay closes [rolled-back-topic-name](bugs/rolled-back-topic-name.md).
 - `LastCopyIsKept` took a truncated, uncommitted gap for the last copy of a committed one (seed 760). Such a gap holds no data, so the check omits it.
 - The example's ledger compared `next - count` with its stored offset, which no batch after a jump satisfies.
 

@@ -53,7 +53,7 @@ Let the rolled-back table be T, and let a lost epoch have the member S. Either S
 that epoch, one of which has kept its marker. Or half of the nodes have synced a catalog after T, and one of them is among the most that run with their latest catalogs.
 
 A standby was listed long ago, so it joins in the failover's epoch as before. Any other recruit waits for one command and one sync on half of the nodes. The number of catalog writes is as before,
-because the write moved from after the join to before it. While most nodes are down, a chain gains no such member, and a dead standby stops its log after a restart until `log resume`.
+because the write moved from after the join to before it. While most nodes are down, a chain gains no such member, and a [dead standby](#a-dead-standby) can stop its log after a restart until `log resume`.
 Neither cost was measured on real processes.
 
 The first version kept the interval of 5 ms a node between writes, and 30 failures among 1,000 model nodes then took over 3 s to repair. A short chain now waits only for the previous write.
@@ -68,7 +68,29 @@ Release 1.1.0 gave up the first. A review took designated spares for a way to ke
 The third is given up only if at least half of the nodes are down or rolled back. `controller restore` still waits for every node.
 `PartialResumptionTest.noticesRollbackOfAllRunningNodes` is the expected failure.
 
-A topic's first members wait for no catalog, which would delay its first append. If only they know of the topic, a rollback while they are down lets its name be used again. The adoption keeps both topics.
+A new topic waits for the same catalog before its first append; see [rolled-back-topic-name](bugs/rolled-back-topic-name.md).
+
+## A dead standby
+
+The second rule made a restart wait for every standby. That is needed only if a member has restarted too.
+
+**Members that have kept running suffice.** Take the first lost epoch that commits. Its head continues a log that a source of T has extended by a later marker, or the controllers chose it from the
+report of a source in a later fenced epoch. Either way a source has learned an epoch after T. A process keeps that in memory, and its polls show it as a later epoch, a later table version or a missing replica.
+If every source is still the process that T names, and none shows it, no later epoch has committed. The log's own record decides, because a node's record can name a process that registered after the halt.
+
+**Otherwise the wait is needed.** Take the members A, B and C and the standby S, in a snapshot of the controllers and of C.
+
+1. The controllers and C lose power, and S dies. A and B were cut off.
+2. A and B are cut off, S joins C, and the two acknowledge entries. Then S dies, and the controllers and C return to the snapshot.
+
+A failover to a standby waits for no catalog, so in the second run no other disk need have changed, and both runs give equal polls. A resumption from A, B and C then assigns those offsets again,
+which is K1 together with K3, although all nodes but one have their latest disks. Two scenarios of `ControllerRestartScenarioTest` are such runs, and fail under the mutation `verify-log-without-its-standby`.
+
+| Option for that case | Assessment |
+| --- | --- |
+| Resume, and write a catalog soon after a standby has joined | Loses acknowledged entries in the interval, which is unbounded while most nodes are down. |
+| The failover waits until half of the nodes have synced a catalog | Safe, but every failover pays for 150 disks, to save one command after a power loss. |
+| **Wait, until `log resume`** | Chosen. A node that died earlier is no standby any more, so only one that dies in the outage matters. The logs of which it is a member need the same command. |
 
 ## A log whose member is down
 

@@ -7,8 +7,7 @@
 - **Fix:** One offset for the whole cluster, which rises with the time; see [offset-reservations](../offset-reservations.md#a-restore-of-a-whole-cluster).
 - **Test:** `BackupOffsetsTest`, `OffsetReuseScenarioTest.leavesAGapInEachAdoptionOfABackup` and `OffsetGapIT.continuesAboveTheFirstRestoreInASecondRestoreOfOneBackup`.
 - **Cost:** 0.6 MB in each replica for each year since 2026, in a cluster that was restored.
-- **Remaining assumption:** The previous restore's history has not outrun the time. A gap of 10^9 offsets is ahead of it for 17 minutes, and an adoption's for 28 hours.
-  A second restore sees only the backup and the clock, and an operator can cause any number of gaps in between, so no function of those two is above every history.
+- **Second fix:** The gaps of a restored history could outrun the time; see [second-restore-offsets](second-restore-offsets.md).
 - **Open:** A restore without the option. Stop a cluster and copy its disks. In one run nothing else happens. In another it runs, acknowledges entries, and returns to the copy. Both start
   on equal disks at an equal time. The first must leave no gap and the second must leave one, so no fix exists. New files do not help, because a moved cluster has them too.
   The adoption's preview names the option if every node has restarted. `BackupOffsetsTest.assignsNoOffsetAgainAfterARestoreThatNobodyDeclares` is the expected failure.

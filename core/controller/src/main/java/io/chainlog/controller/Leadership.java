@@ -223,7 +223,7 @@ final class Leadership {
 
   /** No process registers during a halt, so the table's addresses may be those of an original. */
   private void replaceHaltedReconciler(long nowMs) {
-    reconciler = new Reconciler(state, published, publisher, environment, nowMs);
+    reconciler = new Reconciler(state, published, publisher, environment, clock, nowMs);
     reconciler.getRegistry().expectColdStart();
   }
 
@@ -362,7 +362,6 @@ final class Leadership {
                             getReconciler().getObserver(),
                             environment::getControllers,
                             environment::generateRandomLong,
-                            environment.getReservationStep(),
                             nowMs)
                         .planRequest(request, call.condition().baseRevision(), timeMs));
   }
@@ -428,7 +427,7 @@ final class Leadership {
   }
 
   private void becomeReady(long nowMs) {
-    reconciler = new Reconciler(state, published, publisher, environment, nowMs);
+    reconciler = new Reconciler(state, published, publisher, environment, clock, nowMs);
     publisher.startLeadership(nowMs);
     guard.startObservation(environment.getRestoreId(), nowMs);
     followHalt(nowMs);

@@ -125,6 +125,12 @@ final class MembershipPublisher {
     return true;
   }
 
+  /** Returns whether half of the nodes have synced a catalog with the log's topic. */
+  boolean hasPublishedLog(int logId) {
+    return eligibilityVersions.getOrDefault(logId, Map.of()).values().stream()
+        .anyMatch(version -> version <= syncedVersion);
+  }
+
   /** Returns whether the {@link SuccessionRule} lets the node be a member of the next epoch. */
   boolean admitsNode(LogRecord log, String nodeId) {
     Long version = eligibilityVersions.getOrDefault(log.chain().logId(), Map.of()).get(nodeId);

@@ -14,6 +14,7 @@ import io.chainlog.controller.planning.StandbyPlanner;
 import io.chainlog.controller.planning.SuccessionRule;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.retention.ArchiveRules;
+import io.chainlog.controller.retention.ClockEstimator;
 import io.chainlog.controller.retention.RetentionRules;
 import io.chainlog.controller.session.ClusterObserver;
 import io.chainlog.controller.session.NodeRegistry;
@@ -60,6 +61,7 @@ final class Reconciler {
 
   private final ClusterState state;
   private final MembershipPublisher publisher;
+  private final ClockEstimator clock;
   private final boolean usesStandbys;
   private final long reservationStep;
   private final NodeRegistry registry;
@@ -100,8 +102,10 @@ final class Reconciler {
       PublishedState published,
       MembershipPublisher publisher,
       ControllerEnvironment environment,
+      ClockEstimator clock,
       long nowMs) {
     this.publisher = publisher;
+    this.clock = clock;
     usesStandbys = environment.usesStandbys();
     reservationStep = environment.getReservationStep();
     this.state = state;
@@ -305,14 +309,11 @@ final class Reconciler {
     }
     observer.getArchiveLags().recordView(view, nowMs);
     observer.recordLoad(view, nowMs);
-    TopicDescriptor raised = ReservationPlanner.raiseReservation(view, reservationStep);
-    if (raised != null) {
-      raisedTopics.putIfAbsent(raised.name(), raised);
-    }
+    planReservation(view, nowMs);
     if (SuccessionRule.awaitsCatalog(view)) {
       requestCatalog(view);
     }
-    Change.PutLog extension = ArchiveRecovery.planExtension(view);
+    Change.PutLog extension = ArchiveRecovery.planExtension(view, clock.getTimeMs(nowMs));
     if (extension != null) {
       return extension;
     }
@@ -322,7 +323,9 @@ final class Reconciler {
     } else {
       unsettledLogs.add(logId);
     }
-    if (plan.settled() && !view.isBusy()) {
+    if (plan.settled()
+        && !view.isBusy()
+        && !ReservationPlanner.isNearReservation(view, reservationStep)) {
       idleLogs.add(logId);
     } else {
       idleLogs.remove(logId);
@@ -339,6 +342,19 @@ final class Reconciler {
             : null;
     balanceStepCount += step == null ? 0 : 1;
     return step;
+  }
+
+  private void planReservation(ChainView view, long nowMs) {
+    int logId = view.getChain().logId();
+    if (ReservationPlanner.hasEmptyReservation(view.topic()) && !publisher.hasPublishedLog(logId)) {
+      logsAwaitingCatalog.add(logId);
+      return;
+    }
+    TopicDescriptor raised =
+        ReservationPlanner.raiseReservation(view, reservationStep, clock.getTimeMs(nowMs));
+    if (raised != null) {
+      raisedTopics.putIfAbsent(raised.name(), raised);
+    }
   }
 
   /** Lists a node as a holder again if it reports a replica, as after a rollback of its disk. */

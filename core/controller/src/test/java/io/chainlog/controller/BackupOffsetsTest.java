@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The offsets of a whole cluster that is restored from a backup of its nodes. */
 class BackupOffsetsTest {
@@ -120,6 +122,64 @@ class BackupOffsetsTest {
       cluster.runFor(60_000);
       lostEndOffset = resumeOffset + 60 * 400_000;
     }
+  }
+
+  @Test
+  void continuesAboveAnEarlierRestoreWhoseTopicsWereCreatedAgain() {
+    List<NodeBackup> backup = createBackup();
+    restoreBackup(backup, true);
+    long lostEndOffset = 0;
+    for (int creationIndex = 0; creationIndex < 3; creationIndex++) {
+      OffsetReservation reservation = createLaterTopic();
+      assertThat(reservation.firstOffset()).isGreaterThanOrEqualTo(lostEndOffset);
+      assertThat(reservation.endOffset()).isGreaterThan(reservation.firstOffset());
+      lostEndOffset = reservation.endOffset();
+      cluster.sendAdmin(new AdminRequest.DeleteTopic(LATER_TOPIC, false));
+      cluster.runFor(1000);
+    }
+
+    restoreBackup(backup, true);
+
+    assertThat(createLaterTopic().firstOffset()).isGreaterThanOrEqualTo(lostEndOffset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesAboveAnEarlierRestoreThatHadAnotherAdoption(boolean fromBackup) {
+    List<NodeBackup> backup = createBackup();
+    restoreBackup(backup, true);
+    restoreBackup(createBackup(), fromBackup);
+    cluster.runFor(2000);
+    long lostEndOffset = cluster.listTopics().getFirst().reservation().endOffset();
+
+    assertThat(restoreBackup(backup, true)).isGreaterThanOrEqualTo(lostEndOffset);
+  }
+
+  @Test
+  void keepsTheReservationAheadOfABusyLogAfterARestore() {
+    long resumeOffset = restoreBackup(createBackup(), true);
+
+    for (int second = 1; second <= 60; second++) {
+      cluster.runFor(1000);
+      cluster.endOffset = resumeOffset + second * 300_000L;
+      assertThat(cluster.listTopics().getFirst().reservation().endOffset())
+          .as("second=%d", second)
+          .isGreaterThan(cluster.endOffset);
+    }
+  }
+
+  @Test
+  void raisesTheReservationAfterTheClusterTimeHasSteppedBack() {
+    restoreBackup(createBackup(), true);
+    cluster.leaderClockSkewMs = -3_600_000;
+    cluster.nodes.forEach(node -> node.clockSkewMs = -3_600_000);
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    cluster.runFor(5000);
+
+    OffsetReservation reservation = createLaterTopic();
+
+    assertThat(reservation.endOffset() - reservation.firstOffset())
+        .isGreaterThan(OffsetReservation.DEFAULT_STEP / 2);
   }
 
   @Test

@@ -22,12 +22,14 @@ import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.VersionRange;
 import io.chainlog.controller.session.PollConnection;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -110,6 +112,7 @@ final class ModelNode implements PollConnection {
 
   private final ModelCluster cluster;
   private final Map<NodeIdentity, Long> faultDurationsMs = new HashMap<>();
+  private final Queue<TableUpdate> unstoredUpdates = new ArrayDeque<>();
   private List<Suspicion> suspicions = List.of();
   private long msSincePoll;
   private boolean isPollDue;
@@ -139,6 +142,7 @@ final class ModelNode implements PollConnection {
     sequence = 0;
     confirmedSequence = 0;
     chains.clear();
+    unstoredUpdates.clear();
 
     faultDurationsMs.clear();
     suspicions = List.of();
@@ -193,8 +197,10 @@ final class ModelNode implements PollConnection {
           && update.baseVersion() <= tableVersion
           && tableVersion < update.version()) {
         tableVersion = update.version();
-        if (!failsCatalogWrites) {
-          catalog = CatalogRecord.applyUpdate(identity.storageId(), catalog, update);
+        unstoredUpdates.add(update);
+        while (!failsCatalogWrites && !unstoredUpdates.isEmpty()) {
+          catalog =
+              CatalogRecord.applyUpdate(identity.storageId(), catalog, unstoredUpdates.remove());
         }
         update.nodes().forEach(node -> knownNodes.put(node.identity().nodeId(), node));
         if (update.catalog() != null) {

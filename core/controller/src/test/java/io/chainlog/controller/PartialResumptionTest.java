@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -266,6 +267,48 @@ class PartialResumptionTest {
         .containsExactly("events", "later", "lost");
   }
 
+  private OffsetReservation getReservation(String topicName) {
+    return cluster.listTopics().stream()
+        .filter(topic -> topic.name().equals(topicName))
+        .findAny()
+        .orElseThrow()
+        .reservation();
+  }
+
+  @Test
+  void assignsNoOffsetTwiceUnderNameThatOnlyDeadNodesKnow() {
+    List.of(head, middle, tail).forEach(node -> node.paused = true);
+    cluster.runFor(2000);
+    var create = new AdminRequest.CreateTopic("later", 1, 2, 2, 0, 0);
+    cluster.sendAdmin(create);
+    cluster.runFor(5000);
+    long lostEndOffset = getReservation("later").endOffset();
+
+    rollBackBehind(spares);
+    cluster.sendAdmin(create);
+    cluster.waitUntilWhole(1000);
+
+    assertThat(getReservation("later").firstOffset()).isGreaterThanOrEqualTo(lostEndOffset);
+    assertThat(getReservation("later").endOffset()).isPositive();
+  }
+
+  @Test
+  void reservesOffsetsOfNewTopicOnceHalfOfTheNodesHaveStoredIt() {
+    List.of(head, middle, tail).forEach(node -> node.paused = true);
+    cluster.runFor(2000);
+    cluster.sendAdmin(new AdminRequest.CreateTopic("later", 1, 2, 2, 0, 0));
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    cluster.runFor(5000);
+    LogStatus log = cluster.getStatus().logs().getLast();
+    assertThat(log.state()).isEqualTo(LogStatus.State.WAITING);
+    assertThat(log.waitReason()).contains("half of the nodes");
+    assertThat(log.resolution()).contains(head.id);
+
+    head.paused = false;
+
+    cluster.waitUntil(1000, () -> getReservation("later").endOffset() > 0);
+  }
+
   @Test
   void refusesAdoptionThatDeletesResumedTopic() {
     List.of(head, middle, tail).forEach(node -> node.paused = true);
@@ -330,13 +373,46 @@ class PartialResumptionTest {
     assertThat(cluster.getStatus().whole()).as("log without its last member").isFalse();
   }
 
-  /** A standby joins without a further catalog, so no other disk need show its epoch. */
-  @Test
-  void waitsForStandbyThatMayHaveJoined() {
+  private ModelNode waitForStandby() {
     head.appendsPerSecond = 100;
     cluster.waitUntil(20_000, () -> !cluster.getLog().otherReplicas().isEmpty());
     cluster.runFor(1000);
-    ModelNode standby = cluster.getNode(cluster.getLog().otherReplicas().getFirst().node());
+    return cluster.getNode(cluster.getLog().otherReplicas().getFirst().node());
+  }
+
+  @Test
+  void resumesWithoutDeadStandbyIfAllMembersHaveKeptRunning() {
+    ModelNode standby = waitForStandby();
+    byte[] snapshot = cluster.core.createSnapshot();
+    cluster.core.handleLeadershipLoss();
+    standby.killProcess();
+
+    cluster.restartControllers(snapshot);
+    cluster.runFor(5000);
+
+    assertThat(cluster.getStatus().whole()).isTrue();
+  }
+
+  /** The restarted disk may be old, and have formed a chain of two with the standby. */
+  @Test
+  void waitsForDeadStandbyIfOneMemberHasRestarted() {
+    ModelNode standby = waitForStandby();
+    byte[] snapshot = cluster.core.createSnapshot();
+    cluster.core.handleLeadershipLoss();
+    standby.killProcess();
+    tail.killProcess();
+
+    cluster.restartControllers(snapshot);
+    tail.startProcess();
+    cluster.runFor(5000);
+
+    assertLogIsFrozen(standby);
+  }
+
+  /** A standby joins without a further catalog, so no other disk need show its epoch. */
+  @Test
+  void waitsForStandbyThatMayHaveJoined() {
+    ModelNode standby = waitForStandby();
 
     cutPower(List.of(standby));
     assertLogIsFrozen(standby);

@@ -28,7 +28,6 @@ public final class AdminPlanner {
   private final ClusterObserver observer;
   private final Supplier<List<ControllerStatus>> controllers;
   private final LongSupplier random;
-  private final long reservationStep;
   private final long nowMs;
 
   public AdminPlanner(
@@ -36,9 +35,7 @@ public final class AdminPlanner {
       ClusterObserver observer,
       Supplier<List<ControllerStatus>> controllers,
       LongSupplier random,
-      long reservationStep,
       long nowMs) {
-    this.reservationStep = reservationStep;
     this.state = state;
     this.observer = observer;
     this.controllers = controllers;
@@ -65,8 +62,7 @@ public final class AdminPlanner {
           new TablePropagation(state, observer, nowMs).checkNameReleased(create.topic());
         }
         yield new ArchiveOperations(state, random, clusterTimeMs)
-            .addCheckpointArchive(
-                TopicOperations.createTopic(create, state, placement, random, reservationStep));
+            .addCheckpointArchive(TopicOperations.createTopic(create, state, placement, random));
       }
       case AdminRequest.SetRetention set ->
           TopicOperations.setRetention(set, getTopic(set.topic()));

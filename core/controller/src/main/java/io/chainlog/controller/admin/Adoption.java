@@ -147,7 +147,8 @@ public final class Adoption {
     for (TopicDescriptor merged : merge.getTopics().values()) {
       TopicDescriptor topic =
           merged.reservation() != null || state.getClusterVersion() >= ClusterVersion.RELEASE_1_2
-              ? AdoptionGaps.skipReservation(merged, findEndOffset(merged), minFirstOffset)
+              ? AdoptionGaps.skipReservation(
+                  merged, findEndOffset(merged), minFirstOffset, clusterTimeMs)
               : merged;
       disableRetention(topic);
       for (int logId : topic.logIds()) {

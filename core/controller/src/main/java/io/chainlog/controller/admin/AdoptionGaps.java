@@ -3,6 +3,7 @@ package io.chainlog.controller.admin;
 import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.controller.planning.OffsetLimit;
 import java.util.Collection;
 import java.util.List;
 
@@ -11,11 +12,12 @@ final class AdoptionGaps {
   private AdoptionGaps() {}
 
   /** Lost decisions may have raised the reservation. {@code endOffset} is the highest known. */
-  static TopicDescriptor skipReservation(TopicDescriptor topic, long endOffset, long minOffset) {
+  static TopicDescriptor skipReservation(
+      TopicDescriptor topic, long endOffset, long minOffset, long clusterTimeMs) {
     return topic.withReservation(
         new OffsetReservation(
             topic.getFirstOffset(),
-            Math.max(minOffset, OffsetReservation.skipUnknownOffsets(endOffset))));
+            Math.max(minOffset, OffsetLimit.skipUnknownOffsets(endOffset, clusterTimeMs))));
   }
 
   /**

@@ -7,10 +7,10 @@ import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
-import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.planning.OffsetLimit;
 import io.chainlog.controller.retention.ArchiveRules;
 import io.chainlog.controller.state.ArchiveProgress;
 import io.chainlog.controller.state.Change;
@@ -49,7 +49,7 @@ public final class ArchiveRecovery {
   }
 
   /** Returns the extension to the end that the reference has reported, or null. */
-  public static Change.@Nullable PutLog planExtension(ChainView view) {
+  public static Change.@Nullable PutLog planExtension(ChainView view, long clusterTimeMs) {
     ArchiveEnd end = view.awaitsArchive() ? view.findArchiveEnd() : null;
     if (end == null) {
       return null;
@@ -70,7 +70,7 @@ public final class ArchiveRecovery {
             view.topic().archive().archiveId(), end.historyId(), endOffset, "", 0, "", false);
     LogRecord log =
         editor
-            .setDataLosses(listLosses(view, search, end, lossEpoch))
+            .setDataLosses(listLosses(view, search, end, lossEpoch, clusterTimeMs))
             .addAcceptedLosses(end.lostRanges())
             .raiseTrimOffset(end.trimOffset())
             .setArchive(progress)
@@ -84,7 +84,7 @@ public final class ArchiveRecovery {
 
   /** Moves the pending lost ends to {@code end}, and adds those that the archive shows. */
   private static List<DataLoss> listLosses(
-      ChainView view, ArchiveSearch search, ArchiveEnd end, long lossEpoch) {
+      ChainView view, ArchiveSearch search, ArchiveEnd end, long lossEpoch, long clusterTimeMs) {
     long endOffset = end.position().offset();
     long reservedOffset = requireNonNull(view.topic().reservation()).endOffset();
     long gapEndOffset =
@@ -92,7 +92,7 @@ public final class ArchiveRecovery {
             view.log().findGapEndOffset(),
             endOffset < reservedOffset
                 ? reservedOffset
-                : OffsetReservation.skipUnknownOffsets(endOffset));
+                : OffsetLimit.skipUnknownOffsets(endOffset, clusterTimeMs));
     // Nothing that these have beyond the archive's end has committed, because the reference is the
     // longest.
     List<Long> witnesses =

@@ -4,6 +4,7 @@ import io.chainlog.cluster.admin.LogStatus.State;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Placement;
+import io.chainlog.controller.planning.ReservationPlanner;
 import io.chainlog.controller.planning.SuccessionRule;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.UnverifiedState;
@@ -43,26 +44,28 @@ final class RollbackDiagnosis {
                 : ""));
   }
 
-  /** Adds to {@code diagnosis} which nodes have yet to store the catalog that a recruit needs. */
+  /**
+   * Adds to {@code diagnosis} which nodes have yet to store the catalog that a recruit or a new
+   * topic needs.
+   */
   static Diagnosis addCatalogAdvice(Diagnosis diagnosis, ChainView view, Placement placement) {
+    if (diagnosis.state() != State.WAITING
+        && ReservationPlanner.hasEmptyReservation(view.topic())) {
+      return diagnoseNewTopic(view, listWitnesses(placement));
+    }
     if (diagnosis.state() == State.WHOLE
         || !diagnosis.resolution().isEmpty()
         || !SuccessionRule.awaitsCatalog(view)) {
       return diagnosis;
     }
-    List<NodeView> witnesses =
-        placement.getNodes().stream().filter(TablePropagation::isWitness).toList();
+    List<NodeView> witnesses = listWitnesses(placement);
     if (TablePropagation.areMostDown(witnesses)) {
       return new Diagnosis(
           diagnosis.state(),
           diagnosis.reason() + "; no chain gains a member while most nodes are down",
           Diagnosis.formatRestartAdvice(witnesses));
     }
-    List<String> laggingIds =
-        witnesses.stream()
-            .filter(node -> !node.isPolling() || hasPendingCatalog(node))
-            .map(NodeView::getId)
-            .toList();
+    List<String> laggingIds = listLaggingIds(witnesses);
     boolean isOverdue =
         view.getRegisteredLearners().stream()
             .anyMatch(
@@ -73,8 +76,35 @@ final class RollbackDiagnosis {
         ? new Diagnosis(
             diagnosis.state(),
             diagnosis.reason() + "; fewer than half of the nodes have stored the catalog",
-            "check the processes and disks of " + String.join(", ", laggingIds))
+            formatDiskAdvice(laggingIds))
         : diagnosis;
+  }
+
+  private static Diagnosis diagnoseNewTopic(ChainView view, List<NodeView> witnesses) {
+    String reason = "a new topic accepts appends once half of the nodes have stored it";
+    if (TablePropagation.areMostDown(witnesses)) {
+      return new Diagnosis(State.WAITING, reason, Diagnosis.formatRestartAdvice(witnesses));
+    }
+    List<String> laggingIds = listLaggingIds(witnesses);
+    boolean isOverdue =
+        view.epochAgeMs() >= 2 * Timeouts.UNREACHABLE_MS
+            && 2 * laggingIds.size() > witnesses.size();
+    return new Diagnosis(State.WAITING, reason, isOverdue ? formatDiskAdvice(laggingIds) : "");
+  }
+
+  private static List<NodeView> listWitnesses(Placement placement) {
+    return placement.getNodes().stream().filter(TablePropagation::isWitness).toList();
+  }
+
+  private static List<String> listLaggingIds(List<NodeView> witnesses) {
+    return witnesses.stream()
+        .filter(node -> !node.isPolling() || hasPendingCatalog(node))
+        .map(NodeView::getId)
+        .toList();
+  }
+
+  private static String formatDiskAdvice(List<String> nodeIds) {
+    return "check the processes and disks of " + String.join(", ", nodeIds);
   }
 
   private static boolean hasPendingCatalog(NodeView node) {

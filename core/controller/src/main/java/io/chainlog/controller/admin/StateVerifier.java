@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -20,6 +21,9 @@ import java.util.stream.Collectors;
  * Finds what the nodes that are down may know beyond a table that most catalogs confirm. By the
  * {@link SuccessionRule}, a log has committed in no later epoch if all its eligible nodes report
  * none. As slack, its sources must also have intact replicas.
+ *
+ * <p>The first later epoch to commit needs the marker or the report of a source. If no source has
+ * restarted, none has forgotten that epoch, so the learners need not poll.
  */
 final class StateVerifier {
   private final ClusterState state;
@@ -83,10 +87,23 @@ final class StateVerifier {
   }
 
   private boolean isVerified(LogRecord log) {
-    return selectExpectedNodes(SuccessionRule.listEligibleIds(log)).stream()
-            .allMatch(NodeView::isPolling)
-        && selectExpectedNodes(SuccessionRule.listSourceIds(log)).stream()
+    Set<String> sourceIds = SuccessionRule.listSourceIds(log);
+    Set<String> awaitedIds =
+        sourceIds.stream().allMatch(nodeId -> hasKeptRunning(nodeId, log))
+            ? sourceIds
+            : SuccessionRule.listEligibleIds(log);
+    return selectExpectedNodes(awaitedIds).stream().allMatch(NodeView::isPolling)
+        && selectExpectedNodes(sourceIds).stream()
             .allMatch(source -> hasIntactReplica(source, log));
+  }
+
+  /** The log's record is older than the halt, whereas a node's can name a later process. */
+  private boolean hasKeptRunning(String nodeId, LogRecord log) {
+    NodeView node = nodesById.get(nodeId);
+    Poll poll = node == null || node.isLost() ? null : node.poll();
+    return poll != null
+        && log.epochs().stream()
+            .anyMatch(epoch -> epoch.members().contains(poll.node().identity()));
   }
 
   /** A removed node has no view. */

@@ -33,8 +33,7 @@ public final class TopicOperations {
       AdminRequest.CreateTopic request,
       ClusterState state,
       Placement placement,
-      LongSupplier random,
-      long reservationStep) {
+      LongSupplier random) {
     validateRequest(request);
     TopicDescriptor existing = state.findTopic(request.topic());
     int firstLogId = existing == null ? state.getNextLogId() : existing.logIds().getFirst();
@@ -61,8 +60,7 @@ public final class TopicOperations {
     } else if (state.getClusterVersion() >= ClusterVersion.RELEASE_1_2) {
       topic =
           topic.withReservation(
-              ReservationPlanner.startReservation(
-                  request.topic(), state.createCatalog(), reservationStep));
+              ReservationPlanner.startReservation(request.topic(), state.createCatalog()));
     }
     if (existing != null && existing.ageLimitSuspended()) {
       topic = topic.suspendAgeLimit(existing.ageLimitResumeTimeMs());

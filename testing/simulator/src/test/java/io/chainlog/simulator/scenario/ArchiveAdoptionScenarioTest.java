@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.controller.planning.OffsetLimit;
 import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
@@ -69,7 +70,7 @@ class ArchiveAdoptionScenarioTest extends ArchivedScenario {
       adoptDisks(backups);
     }
 
-    assertResumption();
+    assertResumption(30 * OffsetLimit.OFFSETS_PER_SECOND);
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -157,11 +158,15 @@ class ArchiveAdoptionScenarioTest extends ArchivedScenario {
     cluster.getNodes().forEach(SimulatedNode::startProcess);
   }
 
-  /** The invariants fail if a request that is sent again gets a second offset. */
   private void assertResumption() {
+    assertResumption(OffsetReservation.DEFAULT_STEP / 2);
+  }
+
+  /** The invariants fail if a request that is sent again gets a second offset. */
+  private void assertResumption(long minGapSize) {
     List<CommittedEntry> entries = List.copyOf(log.getEntries());
     assertThat(appendEntry(createRequestId()))
-        .isGreaterThan(entries.getLast().offset() + OffsetReservation.DEFAULT_STEP / 2);
+        .isGreaterThan(entries.getLast().offset() + minGapSize);
     for (CommittedEntry entry : entries) {
       assertThat(appendEntry(entry.key().requestId())).isEqualTo(entry.offset());
     }

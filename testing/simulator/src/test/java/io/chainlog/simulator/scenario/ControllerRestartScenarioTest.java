@@ -2,13 +2,19 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.SimulatedController;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.invariant.RequestKey;
+import io.chainlog.simulator.workload.Payloads;
 import io.chainlog.storage.memory.MemoryDirectory;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -20,6 +26,16 @@ class ControllerRestartScenarioTest extends Scenario {
     List<SimulatedNode> nodes = Stream.generate(cluster::addNode).limit(nodeCount).toList();
     runFor(2000);
     return nodes;
+  }
+
+  private SimulatedNode addStandby() {
+    SimulatedNode standby = addNodes(1).getFirst();
+    while (getChain().learners().isEmpty()) {
+      appendEntries(10);
+      runFor(100);
+    }
+    runFor(1000);
+    return standby;
   }
 
   private void cutPower(List<SimulatedNode> deadNodes) {
@@ -126,16 +142,77 @@ class ControllerRestartScenarioTest extends Scenario {
     assertRecovery();
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void resumesWithoutDeadStandbyIfAllMembersHaveKeptRunning() {
+    startChain(3);
+    SimulatedNode standby = addStandby();
+    List<SimulatedController> controllers = cluster.getConsensus().getControllers();
+    controllers.forEach(controller -> controller.crashProcess(true));
+    standby.losePower();
+    runFor(5000);
+
+    controllers.forEach(SimulatedController::startProcess);
+
+    appendEntries(3);
+    assertRecovery();
+  }
+
+  /** The members that have kept running were cut off, and know nothing of the later chain. */
+  @RepeatedTest(SEED_COUNT)
+  void assignsNoOffsetAgainAfterRollbackOfOneMemberThatContinuedWithTheStandby() {
+    startChain(3);
+    SimulatedNode standby = addStandby();
+    int commandCount = cluster.getConsensus().getCommandCount();
+    SimulatedNode survivor = getMembers().getLast();
+    MemoryDirectory image = survivor.getDirectory().copySyncedState();
+    getMembers().subList(0, 2).forEach(this::isolateFromServers);
+    waitForMembers(survivor, standby);
+    appendEntries(3);
+    operator.setAdoptsNodeState(true);
+
+    List.of(survivor, standby).forEach(SimulatedNode::losePower);
+    cluster.getConsensus().rollBackLog(commandCount);
+    survivor.rollBackDisk(image);
+    survivor.startProcess();
+    network.healNetwork();
+    runFor(15_000);
+
+    assertAppendsWait();
+    assertRecovery();
+  }
+
+  /** A rollback while that minority is down would let a topic of this name start at offset 0. */
+  @RepeatedTest(SEED_COUNT)
+  void acknowledgesNothingInTopicThatOnlyMinorityKnows() {
+    startChain(3);
+    addNodes(2);
+    getMembers().forEach(this::isolateFromServers);
+    runFor(3000);
+    operator.sendRequest(new AdminRequest.CreateTopic("later", 1, 2, 2, 0, 0));
+    runFor(1000);
+    ChainConfiguration chain = cluster.getChains().getLast();
+    assertThat(chain.logId()).isEqualTo(LOG_ID + 1);
+    byte[] entry = Payloads.encodeEntry(new RequestKey(CLIENT_ID, createRequestId()), 0);
+    Supplier<List<Response>> append =
+        () ->
+            client.sendRequest(
+                cluster.getMembers(cluster.getChains().getLast()).getFirst(),
+                id -> new Request.Append(id, chain.logId(), Request.NO_REQUEST_ID, entry));
+
+    List<Response> responses = append.get();
+    runFor(5000);
+    assertThat(hasAcknowledgement(responses)).isFalse();
+
+    network.healNetwork();
+    runFor(5000);
+    assertThat(waitForResponse(append.get())).isInstanceOf(Response.Acknowledged.class);
+  }
+
   /** Every running disk is from the snapshot, in which only the standby's role names the risk. */
   @RepeatedTest(SEED_COUNT)
   void assignsNoOffsetAgainAfterRollbackOfAllNodesExceptTheStandby() {
     startChain(3);
-    SimulatedNode standby = addNodes(1).getFirst();
-    while (getChain().learners().isEmpty()) {
-      appendEntries(10);
-      runFor(100);
-    }
-    runFor(1000);
+    SimulatedNode standby = addStandby();
     int commandCount = cluster.getConsensus().getCommandCount();
     Map<SimulatedNode, MemoryDirectory> images = new LinkedHashMap<>();
     getMembers().forEach(node -> images.put(node, node.getDirectory().copySyncedState()));

@@ -155,27 +155,59 @@ class OffsetReuseScenarioTest extends Scenario {
     assertRecovery();
   }
 
+  private List<MemoryDirectory> createBackup() {
+    runFor(2_000);
+    return cluster.getNodes().stream().map(node -> node.getDirectory().copySyncedState()).toList();
+  }
+
+  private void restoreBackup(List<MemoryDirectory> backup) {
+    List<SimulatedNode> nodes = cluster.getNodes();
+    nodes.forEach(SimulatedNode::losePower);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).rollBackDisk(backup.get(index).copySyncedState());
+    }
+    log.recordLostEnd(3);
+
+    operator.expectBackup();
+    cluster.getConsensus().restoreLog(0);
+    nodes.forEach(SimulatedNode::startProcess);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void continuesAboveTheGapOfALossSinceAnEarlierRestore() {
+    startChain(2);
+    List<MemoryDirectory> backup = createBackup();
+    operator.setAdoptsNodeState(true);
+    restoreBackup(backup);
+    long firstOffset = appendEntry(createRequestId());
+    runFor(2_000);
+    nodeA.losePower();
+    nodeB.wipeDisk();
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+    runFor(3_000);
+    operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeB.getName(), false));
+    runFor(3_000);
+    acceptLostEnd();
+    long lostOffset = appendEntry(createRequestId());
+    assertThat(lostOffset).isGreaterThan(firstOffset + 1);
+    runFor(5_000);
+
+    restoreBackup(backup);
+
+    assertThat(appendEntry(createRequestId())).isGreaterThan(lostOffset);
+  }
+
   @RepeatedTest(SEED_COUNT)
   void leavesAGapInEachAdoptionOfABackup() {
     startChain(3);
-    runFor(2_000);
-    List<SimulatedNode> nodes = cluster.getNodes();
-    List<MemoryDirectory> backups =
-        nodes.stream().map(node -> node.getDirectory().copySyncedState()).toList();
+    List<MemoryDirectory> backup = createBackup();
     operator.setAdoptsNodeState(true);
     for (int restoreIndex = 0; restoreIndex < 2; restoreIndex++) {
       appendEntries(4);
       long lostOffset = appendEntry(createRequestId());
       runFor(30_000);
-      nodes.forEach(SimulatedNode::losePower);
-      for (int index = 0; index < nodes.size(); index++) {
-        nodes.get(index).rollBackDisk(backups.get(index).copySyncedState());
-      }
-      log.recordLostEnd(3);
 
-      operator.expectBackup();
-      cluster.getConsensus().restoreLog(0);
-      nodes.forEach(SimulatedNode::startProcess);
+      restoreBackup(backup);
 
       assertThat(appendEntry(createRequestId()))
           .isGreaterThan(Math.max(lostOffset, OffsetReservation.UNKNOWN_OFFSET_COUNT));
