@@ -1,0 +1,66 @@
+# Independent checks of sites, placement, restarts, quotas and the archive
+
+These mechanisms had only been checked by their authors' tests. A model that wrote none of the code listed the documented promises,
+recorded its own clients on real processes during faults, and checked the records with its own checker. It found no violation.
+The scripts are not in this repository.
+
+## The promises
+
+| Source | Promise | Checked by |
+| --- | --- | --- |
+| Requirements, P1 | An acknowledged append keeps one offset | Each acknowledgement against the final log |
+| P2 | A request occupies at most one offset, and a retry gets it | The final log; retries from a second client, and lookups |
+| P3 | No gaps, and all readers agree | Every byte of each payload, for Java subscriptions and Kafka consumers; each member's replica, except in the scenarios for quotas and the archive |
+| P4 | Reads are current and committed | Latest-offset queries against earlier acknowledgements; reads of the newest and of random acknowledged offsets |
+| P5 | No false acknowledgement | No refused append is stored. None is acknowledged while a site is alone, a chain may not recruit, or the controllers halt |
+| P6, P8 | One head; an old or empty disk catches up first | Only indirectly, by P1 to P4 and by one member list for each epoch |
+| P7 | A client's order is kept | The final log, also for a client with an append timeout of 400 ms |
+| Availability | Chains become whole again, and only the listed cases need an operator | Acknowledgements within 45 s and whole chains within 60 s |
+| sites.md | The loss of one site loses nothing and needs no operator; no running epoch has fewer than `min_sites` sites; nine controllers survive a site plus a restart; readers use their site | Faults below; status twice a second; received bytes by source address |
+| sites.md | Outage wait, copy volume and sources, return of heads, `site drain`, `site declare-lost`, latency targets | **Not checked** |
+| placement.md | Heads move by themselves; rebalances and drains complete; a standby can share a node and joins in the epoch of a removal | The epochs in status |
+| placement.md | Thresholds, rates of moves, disk limits, quality of the balance | **Not checked** |
+| quotas.md | A credential's quota covers all its protocols, gateways and client ids; a prefix gives each name its own; status lists throttled senders | Stored bytes by timestamp, against the rate plus the documented bursts |
+| quotas.md | Equal shares, a light client's latency, quotas by topic and client id, no failover from a quota | **Not checked** |
+| archive.md | No trim before the upload; archivers may be doubled, paused and killed; trimmed offsets and request ids are served; appends continue without the store; `log trim` beyond the archive is refused; it is readable without a cluster | Status; the history; `archive verify`; `read --archive` after all servers were killed |
+| archive.md | Damaged objects, recovery of lost entries, conflicting histories, search by key or time | **Not checked** |
+
+## Method
+
+Each scenario has its own network namespace. Java clients, librdkafka and HTTP clients append 1 KB entries, at 150 to 300 a second in all and mostly to one log.
+Only the scenario for quotas has TLS, gateways and the default `failure-timeout`. The others use `oversubscribed` and 200 ms. Disks are synced, and no fault drops unsynced writes.
+A scenario passes only if status, metrics or counters show that each of its mechanisms occurred.
+
+| Scenario | Faults |
+| --- | --- |
+| Sites: 9 controllers, 8 nodes, a namespace for each site | The leader's site is cut off from the servers but not from the clients. Another is cut off from both. The leader's site is killed, and then the next leader restarts. One site, with half of the nodes, runs alone for 8 s. Its directories are deleted under load while a second site is still cut off. |
+| Placement: 5 nodes, and a sixth | A head is killed, and a moved head is paused. The head of a log with a shared standby is killed, or its middle is paused. A rebalance's target is killed, and a head is paused during another. A drain meets a crash of a member and of the controller leader, and a pause. The drained directory is deleted. |
+| Restart: 7 nodes, no standbys | All controllers restart with a dead member, and with four dead nodes. A chain with one member waits to recruit. The controllers return from snapshots that predate all three members of a log, which are dead, while its former members run. An adoption follows. |
+| Quotas: 4 nodes, 2 gateways | Two credentials exceed 200 kB/s: one with Java clients, and one with HTTP and Kafka. Java and HTTP send both directly and through gateways. Then 200 client ids flood without a quota. Heads and gateways are killed and paused in both parts. |
+| Archive: MinIO, 2 archivers, retention of 200 kB | Each archiver is paused, and one is killed with a head. MinIO is killed during a failover and a replay, and paused while a member loses its directory. |
+
+## The checker detects violations
+
+- After each passing run, it plants 11 kinds of violation in copies of that history, and must report each.
+- The scenario for sites fails with `--min-sites 1`: it reported 1,520 acknowledgements while one site was alone, and active epochs in one site. After that site was deleted, no log resumed.
+
+## Results
+
+Two full runs on 9eccdc42, on 9 cores of a shared machine, took under 4.5 minutes each. Each scenario also passed on 9087b810. Both runs paused the middle beside the shared standby; a third run of that scenario killed the head, and passed.
+
+| Scenario | Entries | Queries | Evidence |
+| --- | --- | --- | --- |
+| Sites | 14,214; 12,859 | 2,086; 1,916 | 5 outages in status in each run; each of four readers got at least 89% of its bytes from its site in one interval of 3 s |
+| Placement | 23,770; 23,289 | 1,764; 1,714 | 5 and 1 head moves; in each run a shared standby joined, replicas moved to the new node, and the drain ended |
+| Restart | 6,416; 6,659 | 1,058; 1,116 | Status named the dead member, the wait for a recruit, and both halts |
+| Quotas | 14,856; 18,681 | 998; 982 | 0.97 to 1.02 times the quota without faults, and 1.01 to 1.18 across two failovers; 584 and 1,098 `OVERLOADED` refusals |
+| Archive | 7,964; 6,595 | 904; 716 | 7,579 and 6,211 entries were trimmed and read back; status showed the store's failure |
+
+## Observations and failed attempts
+
+- With the 20 JVMs of the sites on three saturated cores, appends once waited 7.9 s after the leader's site was cut off: the next leader committed nothing for 2 s and stepped down.
+  On six cores, the waits after a site's fault were at most 2.2 s. On three cores, Java readers of one run took most bytes from other sites, probably because they avoid a member that was late.
+- librdkafka once confirmed a record without an offset, so the checker requires only that such a record is stored once. I did not trace the cause.
+- Two scenarios on three cores were slower than in sequence, because JVM starts dominate. One timed out while it read its archive from every member.
+- No shared standby appeared while the nodes were 39% idle, as documented. The scenario now starts most clients after it has one.
+- A read from a named member retries until its timeout if the balancer has just moved that replica. The checker skips such a member if an epoch confirms the move.
