@@ -35,6 +35,8 @@
 - **Measured:** `measure-overload` at `5c79e055`, alternating with 1.1.0, with four nodes on one core of a 32-core machine. [The entry on the client](../client-backoff.md#measurements) has the method and every run.
   At 7,000/s the backlog drained in 14; 14; 15 s, against 12 s in one run of 1.1.0 and not within 16 s in two. No member was removed in nine runs, against removals in five of nine.
 - **Second fix:** Followers [notice a storm](../change-cost.md#reconnect-storms) again, and then need 2 s of evidence for a head that no client reaches.
-- **Marked test:** `SaturationScenarioTest.drainsTheBacklogOfAnOutageAtSeventyPercentLoad`. Most of the backlog is gone after 8 s, but some devices still wait 7 s after 16 s.
+- **Third fix:** In `SaturationScenarioTest.drainsTheBacklogOfAnOutageAtSeventyPercentLoad`, most of the backlog was gone after 8 s, but the busiest devices still waited 7 s after 16 s.
+  The light devices kept a queue of 300 ms, in which a window that had fallen to 16 appends grew by only an eighth in each round trip. The worst wait from 12 to 14 s after the outage was 6.9 s with that, 3.3 s with
+  a half and 0.88 s with a doubling, which it now has below 500 ms. Those are single simulated runs.
 - **Open:** The drain takes longer than its target of about 10 s, and at 11,200/s it did not end within 16 s. In one of nine runs, two heads handed over after the reconnect as not reached by their clients.
   The balancer caused up to three epochs in a run, also during the backlog. `300-processes.json` removed members during its warm-up in its one run, and was not repeated.

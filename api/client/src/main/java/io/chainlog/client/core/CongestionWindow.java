@@ -148,10 +148,8 @@ final class CongestionWindow {
       double usedCount = Math.min(limitCount, Math.max(peakCount, STALL_APPEND_COUNT));
       limitCount = Math.max(MIN_APPEND_COUNT, usedCount - 0.5);
     } else {
-      limitCount =
-          Math.min(
-              MAX_APPEND_COUNT,
-              limitCount + (queueingNanos < OVERLOAD_DELAY_NANOS / 2 ? 1 : 0.125));
+      // A queue that many light senders keep must not hold a heavy one at a small window.
+      limitCount = Math.min(MAX_APPEND_COUNT, limitCount + 1);
     }
   }
 

@@ -7,7 +7,6 @@ import io.chainlog.simulator.cluster.CostModel;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.workload.Fleet;
 import io.chainlog.storage.StorageOptions;
-import io.chainlog.testkit.ExpectedFailure;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
@@ -40,7 +39,6 @@ class SaturationScenarioTest extends Scenario {
 
   /** The timeout is 1.5 times the backlog over the spare capacity, plus the handshakes. */
   @RepeatedTest(1)
-  @ExpectedFailure(bug = "saturated-reconnect", message = "longest wait after the drain")
   void drainsTheBacklogOfAnOutageAtSeventyPercentLoad() {
     startFleet();
     int rate = BATCHED_CAPACITY * 7 / 10;
