@@ -10,6 +10,8 @@ import java.util.concurrent.TimeUnit;
 final class GatewayContext {
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  private static final long FLUSH_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   final GatewayEnvironment environment;
   final ChainTable table = new ChainTable();
   final Scheduler scheduler;
@@ -23,6 +25,8 @@ final class GatewayContext {
   long takeoverCount;
   long heldBytes;
 
+  private boolean isFlushScheduled;
+
   GatewayContext(GatewayEnvironment environment) {
     this.environment = environment;
     this.scheduler = environment.scheduler();
@@ -30,6 +34,14 @@ final class GatewayContext {
 
   long getNowNanos() {
     return scheduler.getMonotonicNanos();
+  }
+
+  /** All links that coalesce share this timer, after which the driver flushes the core. */
+  void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      scheduler.schedule(FLUSH_TICK_NANOS, () -> isFlushScheduled = false);
+    }
   }
 
   /** Prefixes {@code message} with this gateway's id. */

@@ -24,6 +24,7 @@ final class LogForwarder {
   private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  private static final long MAX_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Longer than the pauses that a chain tolerates without replacing its head. */
@@ -31,6 +32,7 @@ final class LogForwarder {
 
   private final GatewayContext context;
   private final LogChain chain;
+  private final BacklogTimer backlogTimer;
   private final Consumer<ClientConnection> handover;
 
   /** Oldest first, which is the order of the repeats. */
@@ -66,6 +68,7 @@ final class LogForwarder {
       Consumer<ClientConnection> handover) {
     this.handover = handover;
     this.context = context;
+    this.backlogTimer = new BacklogTimer(context, logId);
     this.chain =
         new LogChain(
             nodes,
@@ -79,6 +82,10 @@ final class LogForwarder {
 
   LogChain getChain() {
     return chain;
+  }
+
+  BacklogTimer getBacklogTimer() {
+    return backlogTimer;
   }
 
   /** Returns whether an append would be answered about as fast as usual. */
@@ -127,6 +134,8 @@ final class LogForwarder {
     }
     streams.values().forEach(RelayStream::restartAttempt);
     if (routeHead != head) {
+      backlogTimer.startTimer(
+          streams.values().stream().mapToInt(RelayStream::getAppendCount).sum());
       unreachableNanos = 0;
       reportedNanos = 0;
     }
@@ -145,6 +154,7 @@ final class LogForwarder {
     unreachableNanos = 0;
     updateStream(stream);
     if (concernsRoute) {
+      backlogTimer.recordRefusal();
       lastRefusal = response instanceof Response.Refused refusal ? refusal.message() : "";
       startBackoff();
       chain.learnRoute(response);
@@ -235,7 +245,7 @@ final class LogForwarder {
    */
   void handleTick(long nowNanos) {
     sendAppends();
-    if (streams.isEmpty() || head == null || nowNanos - progressNanos < LATE_NANOS) {
+    if (streams.isEmpty() || head == null || nowNanos - progressNanos < getLateNanos(head)) {
       unreachableNanos = 0;
       reportedNanos = 0;
       return;
@@ -255,6 +265,11 @@ final class LogForwarder {
         chain.confirmAllMembers(this::handOverDevices);
       }
     }
+  }
+
+  /** A probe for each ordinary commit would double the packets of a link with few appends. */
+  private static long getLateNanos(NodeLink link) {
+    return Math.clamp(2 * link.getAppendLink().getAnswerNanos(), LATE_NANOS, MAX_LATE_NANOS);
   }
 
   /** The head works, so only this gateway's link to it has failed. */

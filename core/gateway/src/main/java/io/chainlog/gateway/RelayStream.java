@@ -58,6 +58,10 @@ final class RelayStream {
     return key;
   }
 
+  int getAppendCount() {
+    return sentAppends.size() + unsentAppends.size();
+  }
+
   long getHeldBytes() {
     return heldBytes;
   }
@@ -245,6 +249,7 @@ final class RelayStream {
   }
 
   private void releaseAppend(RelayedAppend relayed) {
+    log.getBacklogTimer().recordAnswer(relayed.arrivalNanos);
     heldBytes -= relayed.getByteCount();
     context.heldBytes -= relayed.getByteCount();
   }

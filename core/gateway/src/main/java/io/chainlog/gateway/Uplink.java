@@ -25,8 +25,18 @@ final class Uplink {
   private static final long IDLE_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-  /** The longest time for which appends are coalesced behind unanswered ones. */
-  private static final long FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  /**
+   * Appends are coalesced behind unanswered ones for half of the usual time to an answer, within
+   * these bounds. So a loaded cluster gets fewer packets, and a wait grows by a quarter on average.
+   */
+  private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /**
+   * A longer time to an answer belongs to a fault, which must not slow the reaction to the next.
+   */
+  private static final long MAX_ANSWER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final int FLUSH_THRESHOLD_BYTES = 64 << 10;
 
@@ -70,11 +80,17 @@ final class Uplink {
 
   private boolean isDirty;
   private boolean isFlushDue;
-  private boolean isFlushScheduled;
   private long flushNanos;
   private int unansweredAppendCount;
   private int bufferedAppendCount;
   private long bufferedBytes;
+
+  /** The correlation id of the append whose answer is being timed, or 0, and its write's time. */
+  private int timedAppendId;
+
+  private long timedAppendNanos;
+  private int lastAppendId;
+  private long answerNanos;
 
   Uplink(GatewayContext context, String address, Owner owner) {
     this.context = context;
@@ -114,6 +130,11 @@ final class Uplink {
   /** Returns for how long a probe or handshake has been unanswered, beyond two round trips. */
   long getSilenceNanos() {
     return Math.max(0, silenceNanos - 2 * minRoundTripNanos);
+  }
+
+  /** Returns the smoothed time from the write of an append to its answer. */
+  long getAnswerNanos() {
+    return answerNanos;
   }
 
   /** Registers the handler of every response with the returned id, until it is removed. */
@@ -157,6 +178,7 @@ final class Uplink {
 
   void sendAppend(Request append, int byteCount) {
     bufferRequest(append);
+    lastAppendId = append.correlationId();
     unansweredAppendCount++;
     bufferedAppendCount++;
     bufferedBytes += byteCount;
@@ -166,26 +188,35 @@ final class Uplink {
   void finishAppend(int correlationId) {
     removeHandler(correlationId);
     unansweredAppendCount--;
+    lastAppendId = correlationId == lastAppendId ? 0 : lastAppendId;
+    if (correlationId == timedAppendId) {
+      timedAppendId = 0;
+      long sampleNanos = Math.min(context.getNowNanos() - timedAppendNanos, MAX_ANSWER_NANOS);
+      answerNanos += (sampleNanos - answerNanos) / 8;
+    }
   }
 
   /** Writes unless more appends may be coalesced, and returns whether nothing is buffered. */
   boolean flushIfDue(long nowNanos) {
-    long delayNanos = flushNanos + FLUSH_INTERVAL_NANOS - nowNanos;
+    long delayNanos =
+        flushNanos
+            + Math.clamp(answerNanos / 2, MIN_FLUSH_INTERVAL_NANOS, MAX_FLUSH_INTERVAL_NANOS)
+            - nowNanos;
     if (isReady
         && !isFlushDue
         && unansweredAppendCount > bufferedAppendCount
         && bufferedBytes < FLUSH_THRESHOLD_BYTES
         && delayNanos > 0) {
-      if (!isFlushScheduled) {
-        isFlushScheduled = true;
-        // The driver flushes the core after each timer.
-        context.scheduler.schedule(delayNanos, () -> isFlushScheduled = false);
-      }
+      context.scheduleFlush();
       return false;
     }
     if (isReady) {
       Objects.requireNonNull(connection).link.flush();
       context.flushCount++;
+    }
+    if (timedAppendId == 0 && bufferedAppendCount > 0) {
+      timedAppendId = lastAppendId;
+      timedAppendNanos = nowNanos;
     }
     flushNanos = nowNanos;
     isDirty = false;
@@ -251,6 +282,8 @@ final class Uplink {
       LOGGER.warn("cannot connect to {}: {}", address, lastFailure);
     }
     handlers.clear();
+    timedAppendId = 0;
+    lastAppendId = 0;
     isProbePending = false;
     silenceNanos = 0;
     if (isReady) {

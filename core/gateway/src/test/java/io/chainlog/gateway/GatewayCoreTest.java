@@ -77,6 +77,25 @@ class GatewayCoreTest {
   }
 
   @Test
+  void coalescesForHalfOfTheTimeToAnAnswer() {
+    ScriptedCluster.ScriptedLink link = cluster.getHeadLink(0);
+    for (int round = 0; round < 40; round++) {
+      submitAppend(device, "client", 0, 10);
+      cluster.core.flushOutput();
+      cluster.runFor(14);
+      link.acknowledgeAppends();
+    }
+    submitAppend(device, "first", 0, 10);
+    cluster.core.flushOutput();
+    submitAppend(device, "later", 0, 10);
+
+    cluster.runFor(6);
+    assertThat(link.appends).hasSize(1);
+    cluster.runFor(1);
+    assertThat(link.appends).hasSize(2);
+  }
+
+  @Test
   void servesALogWhileAnotherOfTheSameHeadHasNoCredit() {
     for (int index = 0; index < 1000; index++) {
       submitAppend(device, "client" + index, 0, 1024);

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class AppendStream extends PendingOperation {
   private static final long RETRY_BASE_NANOS = 4_000_000;
   private static final long RETRY_MAX_NANOS = 250_000_000;
+  private static final long FAILOVER_NANOS = 250_000_000;
 
   /** Builds a request about this stream's client id and log. */
   interface QueryFactory {
@@ -384,12 +385,15 @@ final class AppendStream extends PendingOperation {
 
   /**
    * A late attempt shows a queue at the head. Later appends would only wait in it, so they wait
-   * here, and then share one packet, one read and one write of acknowledgements.
+   * here, and then share one packet, one read and one write of acknowledgements. A gateway holds
+   * them through a failover, after which that would cost them a second round trip.
    */
   private boolean hasLateAttempt(EndpointSession head, long nowNanos) {
     return oldest != null
         && oldest.correlationId != 0
-        && nowNanos - oldest.sendNanos > RouteWatch.computeLateNanos(head.getRoundTrips());
+        && nowNanos - oldest.sendNanos
+            > RouteWatch.computeLateNanos(head.getRoundTrips())
+                + (log.isGatewayRoute() ? FAILOVER_NANOS : 0);
   }
 
   private void sendAppend(EndpointSession head, PendingAppend append, long nowNanos) {

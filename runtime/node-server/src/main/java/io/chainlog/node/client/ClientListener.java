@@ -62,7 +62,10 @@ public final class ClientListener {
                         new InputBudget(inputBytes),
                         new ResponseBudget(unsentBytes, unsentLimitBytes, nodeLoops.size()),
                         new RoundPacer(
-                            port.roundInterval().toNanos(), nodeLoops.size(), System.nanoTime()),
+                            port.roundInterval().toNanos(),
+                            nodeLoops.size(),
+                            /* hasSyncs= */ port.role() == CertificateRole.MEMBER,
+                            System.nanoTime()),
                         barrier))
             .toList();
   }

@@ -24,12 +24,15 @@ final class RoundPacer {
 
   private final long maxIntervalNanos;
   private final int loopCount;
+  private final boolean hasSyncs;
   private long windowStartNanos;
   private long intervalNanos;
   private int connectionCount;
   private long requestCount;
 
-  RoundPacer(long maxIntervalNanos, int loopCount, long nowNanos) {
+  /** Without {@code hasSyncs}, as in a gateway, only rounds form batches, at any rate. */
+  RoundPacer(long maxIntervalNanos, int loopCount, boolean hasSyncs, long nowNanos) {
+    this.hasSyncs = hasSyncs;
     this.maxIntervalNanos = maxIntervalNanos;
     this.loopCount = loopCount;
     this.windowStartNanos = nowNanos;
@@ -50,7 +53,7 @@ final class RoundPacer {
       long windowCount = elapsedNanos / WINDOW_NANOS;
       intervalNanos =
           (long) connectionCount * loopCount >= MIN_NODE_CONNECTION_COUNT * windowCount
-                  && requestCount * loopCount <= MAX_NODE_REQUEST_COUNT * windowCount
+                  && (!hasSyncs || requestCount * loopCount <= MAX_NODE_REQUEST_COUNT * windowCount)
               ? maxIntervalNanos
               : 0;
       windowStartNanos = pollNanos;

@@ -76,7 +76,7 @@ class ClientLoopTest {
           transitBudget,
           new InputBudget(1),
           new ResponseBudget(nodeUnsentBytes, NODE_LIMIT_BYTES, /* loopCount= */ 1024),
-          new RoundPacer(0, 1, 0),
+          new RoundPacer(0, 1, /* hasSyncs= */ true, 0),
           new RoundBarrier());
   private final SocketChannel channel = EventLoops.createSocketChannel();
   private final ClientChannel client = new ClientChannel(channel, loop, SESSION);

@@ -7,7 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class RoundPacerTest {
-  private final RoundPacer pacer = new RoundPacer(2_000_000, 2, 0);
+  private RoundPacer pacer = new RoundPacer(2_000_000, 2, /* hasSyncs= */ true, 0);
 
   @ParameterizedTest
   @CsvSource({"1, 100, 0", "50, 1, 0", "8, 200, 0", "300, 1, 1900", "300, 3, 0"})
@@ -27,6 +27,15 @@ final class RoundPacerTest {
     long nowNanos = 100 * RoundPacer.WINDOW_NANOS;
 
     assertThat(pacer.computeNextPollNanos(nowNanos)).isEqualTo(nowNanos);
+  }
+
+  @Test
+  void pacesAGatewayAtAnyRate() {
+    pacer = new RoundPacer(2_000_000, 2, /* hasSyncs= */ false, 0);
+    recordRequests(300, 3);
+    long nowNanos = RoundPacer.WINDOW_NANOS + 100_000;
+
+    assertThat(pacer.computeNextPollNanos(nowNanos) - nowNanos).isEqualTo(1_900_000);
   }
 
   private void recordRequests(int connectionCount, int requestsPerConnection) {
