@@ -31,3 +31,19 @@ outage, or from all clocks stepping together.
 | Suspend the age limit after a gap, until it is set again | Chosen. The threshold is half the limit or an hour, so a restart needs no command. The size limit stays, so the disk stays protected. |
 | End that suspension after as long as the gap, between a day and the limit itself | Added in 1.2.0, because a topic without a size limit filled its disks after an hour's outage unless somebody acted. Readers get back the time that they lost, the disk needs room for that much more, and a restored backup expires only after a day of warnings. A further gap extends it. |
 | Leave the gap out of every entry's age | Not built. It needs no extra space, but the oldest entries of a restored backup would expire at once. |
+
+## Details behind docs/controllers.md (1.2.0)
+
+### Cluster time
+
+Polls carry the nodes' wall clocks. Their median, with one vote for each `host` label, is the cluster time, and the leader passes it to
+the nodes and the other controllers. Retention by age, the expiry of credentials and the deadlines of admin requests use it. A head stamps entries with its own clock while that is
+within 1 s of the cluster time, and otherwise with the cluster time. A larger skew is logged and is a warning in
+`cluster status`; the metric is `chainlog_cluster_clock_skew_seconds`.
+
+Of two hosts that disagree by over 1 s, the one that has kept pace with the earlier cluster time counts, as the leader or the nodes remember it.
+Otherwise the vote is tied. If one of several hosts polls alone, it counts only within 1 s of that earlier time. On a single host, every node and the
+leader vote. With fewer than three hosts, nodes follow a step only after 10 s.
+
+Retention by age keeps entries 6 s longer than the limit, which allows for early timestamps. While the vote is tied, it waits. With several hosts, of which at most two have voted, a head that has had no cluster time since its start also admits no
+appends, and status warns. Synchronize the clocks, or start a node on another host.

@@ -46,3 +46,34 @@ A leader halts when a node knows a higher epoch. At first that halt had no end, 
 from a lagging controller useless. The epochs in between are unknown, so the coverage rule has no
 input. `adopt-node-state` therefore treats each reporting holder as an epoch of its own, so that all
 of them must report after the fence. [controller-restore.md](controller-restore.md) continues this.
+
+## Details behind docs/controllers.md (1.2.0)
+
+### Admin requests
+
+The leader alternates between operators' changes and its own, and answers queries and previews at once. A change is applied at most
+once, and never if the same topic, log or node has changed since the command started. A preview prints a revision; with
+`--revision`, the change also fails if another operator has changed its subject since. `chainlog cluster history` lists the last
+1,000 changes with their credential ids, and the leader logs each one.
+
+The leader submits a change only before its `--timeout`, and only after it has confirmed its majority since the request arrived. If it loses that majority
+in the next moment, the change can commit later. A command that times out therefore says that its outcome is unknown, and prints `chainlog cluster cancel-change ID`.
+That command gives the final answer once a leader runs: the change was applied, or it never will be. It fails after an adoption or 1,000 later changes.
+`controller replace` cannot be cancelled; repeat it instead.
+
+| Request | Waits until |
+| --- | --- |
+| `topic create` with the name of a deleted topic | Every node has learned of the deletion, or is declared lost or removed. Otherwise it is refused with the nodes' ids. |
+| `topic set-retention` that raises or removes a limit | Half of the nodes have synced the change. The new limit is in force meanwhile. |
+
+#### Polls
+
+Two socket threads answer polls from a snapshot of the chain table, so no decision delays an answer. One core thread makes
+all decisions. It gets a poll that may need one at once, and the others within 10 ms. From about 128 nodes on, a socket
+thread reads at most every 2 ms, which saves CPU.
+
+| A node polls | Interval |
+| --- | --- |
+| Normally | 100 ms |
+| If it has no replica, or all have been idle for 2 s | 400 ms. The leader extends its poll timeouts by 300 ms, and its routes for other logs can be that much older. |
+| While it knows no leader | All controllers, every 200 to 350 ms. The winner of an election notifies it at once. |

@@ -84,3 +84,36 @@ of the open 4 MiB log segment: 6.6 entries a second, with 170 bytes each on disk
 
 The cache is therefore bounded, at about 18 MB, and the segment size stays. Resident memory also holds old garbage that G1 has not collected.
 Its plateau was not observed; `-Xmx512m` bounds it.
+
+## Details behind docs/controllers.md (1.2.0)
+
+### Failures
+
+| Event | What happens | Operator's part |
+| --- | --- | --- |
+| The leader stops on SIGTERM | It hands over first. | None |
+| The leader crashes or is cut off | An election starts at once if its port closes, otherwise after about 0.5 s. Appends go on. | None |
+| The leader commits nothing for 2 s | It steps down, and `/ready` fails until a leader has committed. The 2 s double with each such term, up to 16 s. | None |
+| The controllers' syncs are slow | An election and the first commits take about 8 syncs. From 0.5 s for a sync, elections need several rounds. Their timeouts grow with the duration of a controller's last write of its term, up to 13 s, and shrink within a second once the disk is fast again. | Use faster disks |
+| The leader's core thread runs nothing for 1.5 s | It hands over, and is no candidate until that thread runs again. | Restart it |
+| Most nodes reach the followers but not the leader | A follower starts an election after about 1.5 s. | Repair the path to its poll port |
+| Nobody reads standard error | Log lines are dropped. | None |
+| A connection between controllers is half-open, or reaches another controller | It is replaced after calls have waited or failed for 2 s. A controller refuses requests for another id. | None |
+| A controller restarts with a higher term than the leader's | The leader steps down, and an election follows. | None |
+| An empty or old directory | Peers refill it. | None |
+| A write at the end of the log that a power loss tore | The log is cut there, and peers refill it. A zeroed sector after the last command in `commit-history` counts as torn. | None |
+| A damaged entry in the last segment | A copy of the segment goes to `damaged-TIME/`, and the log is cut there. Until peers have refilled it, the controller counts as empty, also after a restart. | Delete `damaged-*` later |
+| A damaged snapshot on a running controller | It is rewritten from memory before a peer gets it. | None |
+| Other damage | `raft/` moves to `damaged-TIME/`, and peers refill it. | Delete `damaged-*` later |
+| Wrong bytes from a read during a start | The file is read up to 16 times before it counts as damaged. | None |
+| A read error during a start | The process exits, and discards nothing. | Start it again |
+| Ratis does not load all verified files, as after a read error | The process exits. The next start restores them from the hard links in `raft-backup/`, which exists only during a start or after a failed one. | Start it again |
+| A directory of another cluster | The controller never votes, and its peers ignore it. | Correct `--data-dir` |
+| A peer of a release before 1.1.0 | They refuse each other. | Stop all servers, and upgrade them |
+| A failed write or sync, as on a full disk | The process exits. The log and the last synced term remain. | Repair the disk and start it |
+| Most controllers restart together | Logs resume once [most nodes and their own members have polled](../docs/controllers.md#after-most-controllers-restart). | Start the members that status names, or run `log resume` |
+| A machine is lost | The others go on. | [Replace it](../docs/controllers.md#replace-a-controller) |
+| The disks of a majority are lost | No leader is elected. | [Restore](../docs/controllers.md#restore-a-lost-majority) |
+| Every disk is lost, or none is mounted | Nodes keep their data and serve reads. The leader decides nothing. | Mount the disks, or [rebuild the table](../docs/controllers.md#rebuild-the-table-from-the-nodes) |
+
+A controller writes a snapshot every 4,096 entries, about every 7 minutes, and deletes the log segments before it.

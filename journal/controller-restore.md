@@ -128,3 +128,25 @@ as copies would miss the second case.
   acknowledged offsets can be assigned again. The guarantees list this as an assumption.
 - A node that joined after the backup is unknown if every node that stored it is also lost. The preview says that entries which
   the listed nodes lack are lost.
+
+## Details behind docs/controllers.md (1.2.0)
+
+### Rebuild the table from the nodes
+
+2. Run `chainlog controller adopt-node-state`, and again with `--yes`. It refuses until every node that the table or the newest
+   catalog lists has polled or has been declared lost during this halt. It also refuses if the empty or stale controllers have meanwhile created and deleted
+   a topic with log ids that the nodes may use, or list another topic under such an id. Then stop the nodes that joined those controllers, and repeat step 1 on empty directories.
+   It also refuses, by name, nodes that may be of a [restored copy](../docs/controllers.md#copies-and-backups). If no running node has a catalog, nothing shows
+   that a node is missing, and the preview says so. It fails if a node has left the data directory that the preview kept.
+
+| Subject | After an adoption |
+| --- | --- |
+| Cluster id, topics and topic ids | As before. Clients, queues and checkpoints go on. |
+| Logs | Each recovers from its longest replica, and continues after a [gap](../docs/membership.md#gaps) if the disks that are given up may have held more. Epochs rise to 1,000,000 above all that a replica or catalog knows. |
+| A log without a replica | It waits for `log accept-data-loss`. |
+| A lost node that returns with more entries | Its replica is `DIVERGED`, and stays until `log delete-replica`. If it knows an epoch above those of the adoption, the node exits instead: save its entries with `node dump`, and empty its directory. |
+| Ranges that were given up | They still get `OFFSET_LOST`. |
+| `--revision` of an earlier preview | It is refused. |
+| Retention | It is off, because a restored limit may be outdated. The command prints the former limits. |
+| Drains, maintenance, the copy limit, `cluster history` | Those of the controllers' table, so none after the loss of every disk |
+| Logs that no catalog lists | They form the topic `adopted-<first log id>`, on chains of 3. |

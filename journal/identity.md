@@ -55,3 +55,31 @@ member's address. Startup queries trigger that comparison, so an election does n
 - A copy's controller directory that takes the original's address can win an election. The nodes then have another history, and keep their data.
 - Copies at the originals' own addresses count as originals, and halt a leader that those have not polled.
 - An adoption in which most nodes are a copy's takes its history, unless an original has recorded a contradicting stamp.
+
+## Details behind docs/controllers.md (1.2.0)
+
+### Copies and backups
+
+Each leader commits a random id. With their catalog, nodes store the last 4,096 of these ids, and the one under which they last started.
+A restored copy of a cluster therefore has another history than the original from its first election on.
+
+| Case | What happens |
+| --- | --- |
+| A controller starts on a directory that was copied file by file, and a leader is running | It catches up like any other. This is how to move one to a new disk. |
+| Copies of the controllers start while no leader is running | They [verify their table](../docs/controllers.md#after-most-controllers-restart). The end of that halt draws a new history id. |
+| Nodes of a restored copy, or of another cluster, poll these controllers | Each exits with an error that names the cause, however many they are. The cluster goes on. |
+| Most nodes of the table poll from their registered addresses, but with another history | They count as the originals, and the controllers as rolled back. The leader decides nothing until nodes with its history return, or until an adoption. |
+| Controllers without a topic hear from a node with replicas of another history | The leader decides nothing while that node polls, until an adoption. Empty nodes answer `UNAVAILABLE` meanwhile. |
+| An adoption finds two histories, two processes with one node id, or a node that last started under a leader that most nodes do not know | It is refused with their ids and addresses. Replace a copy's node by the original, or stop it and declare it lost. `--trust-nodes` admits a node that is no copy, such as one that restarted while most others were down. |
+| A node returns with decisions that a restore has undone, after the cluster has resumed | A lost or unlisted one exits, unless the leader is halted. Otherwise the leader may need an adoption, which is refused, also with `--trust-nodes`, until it is stopped and declared lost, unless most nodes have its history. Empty controllers refuse a trusted one only if it would delete a topic of the other history. |
+| A lost node returns from a leader that no adopted node knew | It exits like a copy's node. If it is none, delete its file `catalog`. |
+| A controller of a restored copy has the original's `--peers` | The originals accept a member's requests only from the process that answers at that member's address. |
+| A directory of a restored copy that has run replaces an original at its address | Each controller stores the terms, leaders and indexes of its applied commands in `commit-history`, every second, for the last 512 terms. Controllers whose histories contradict each other refuse each other, and `/ready` names them. Start the copy's controller on its original or an empty directory. |
+| A node starts on a copy of another node's directory | It exits with an error that names both nodes. |
+| A copy of the only member of a log starts under its id, at another address or in newly created files, while the original is cut off or has crashed | It exits with an error that names the log, or only relays admin commands if no other node runs. See [sole members](../docs/membership.md#sole-members). |
+| Some nodes do not return after the whole cluster was stopped | Clients get no route to them until they poll, because in a copy their addresses are the original's. |
+| A halt ends, or the controllers had no leader for 3 s or more | Epochs skip one number for each millisecond of the outage, and a halt skips 2,048 more, so that no clock need be right. A replica of a lost history is therefore `DIVERGED`, and never joins with other entries. |
+| The cluster, or a log after its restart, was stopped or halted for half of a topic's age limit (at least 5 s), or for an hour | That limit is suspended, so that an old backup does not expire as it starts. It resumes after as long as the stop, up to the limit itself, and after a day at the earliest. Status names that time, and `topic set-retention` resumes it at once. Before the finalization only that command does. A size limit stays in force. |
+
+Two mixtures go unnoticed. One is a copy's controller directory that replaces the original at its address, if no original that answers has stored a commit since the backup. The other is an adoption in which most
+nodes are a copy's, if the remaining originals have recorded nothing that contradicts its history. Their longer replicas become `DIVERGED`.

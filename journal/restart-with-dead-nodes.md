@@ -117,3 +117,25 @@ The history id that each halt draws names archive objects.
 - An adoption refused a returning node whose history the table had left, which is every node with evidence after an early end of the halt. It now accepts an unverified node unless its catalog deletes a resumed topic.
 - The halt's gap suspended age limits ([t13-1](bugs/t13-1.md)). A log that waited after the halt would have expired unread, so its own wait now counts.
 - Two of the first 300 random runs left two hosts whose clocks disagreed, for which a restarted head waits. The check keeps three.
+
+## Details behind docs/controllers.md (1.2.0)
+
+### After most controllers restart
+
+A controller cannot tell a power loss from a snapshot of its disk. A new leader therefore trusts its log only if most controllers have
+followed another leader since they started, or learned from such a majority at their start; an election waits up to 2 s for that.
+Otherwise it halts, and compares its table with the nodes.
+
+| The polls show | What happens | Operator's part |
+| --- | --- | --- |
+| Half of the nodes or fewer with their catalog | All logs wait. | Start nodes. If their disks are gone, declare them lost, and status names the adoption. |
+| Most nodes, and no further one for 2 s | The halt ends. Failover, retention and admin commands work again. | None |
+| A member of a log is down, or a standby or other learner is down and a member has restarted, or a member has lost the end of its replica while any node is down | That log waits, and its record stays unchanged. | Start the node, or run `chainlog log resume --all`, and again with `--yes` |
+| A node knows a later decision, at any time | The table is from a snapshot, and the leader halts. | [Rebuild the table](../docs/controllers.md#rebuild-the-table-from-the-nodes) |
+
+`log resume` states that no disk was restored or has lost synced writes. It gives up no node: one that returns catches up as usual.
+**After a restore from snapshots, do not use it, and start every node before the controllers.**
+
+A node becomes a member only after half of the nodes have synced a catalog from after it became a learner of that log. A rolled-back leader
+therefore either hears of that catalog, or knows the learner. A new topic likewise accepts appends only after half of the nodes have synced it.
+Until an upgrade from 1.1.0 is finalized, the halt lasts until every node has polled or is declared lost.
