@@ -274,7 +274,7 @@ Not covered: power loss, file systems other than tmpfs, directories of 1.0.0, an
 - A controller with peers sets its Raft log aside after a temporary read error in its verification. If a majority does, the table must be rebuilt from the nodes.
 - A node exits if a read fails during a write.
 - A controller whose write of `raft-meta` fails as it starts an election stops campaigning, and does not exit. If only it can be elected, as after `controller restore`, there is no leader until it is restarted. This happened once, in a run after the seventh pass's fixes.
-- An accepted loss can be forgotten; see the [known defects](../docs/guarantees.md#known-defects).
+- An accepted loss can be forgotten; see the [known defects](../docs/known-issues.md).
 - A read that returns wrong bytes without an error during a node's start counts as damage, and is not repeated. On all members it makes a log wait for `accept-data-loss`.
 - From reading only: Ratis may truncate a closed segment in place, and so its link in the backup, if a read returns zeros from an entry's first byte to the end of the file.
 - `LivenessTest.resumesAfterRepeatedPowerLossOfMajority` failed in 3 of 19 executions on an overloaded machine, once without this pass's changes. A restarted follower behind a half-open connection got no entry for 30 s. The cause is unknown.
