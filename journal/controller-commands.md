@@ -77,3 +77,26 @@ thread reads at most every 2 ms, which saves CPU.
 | Normally | 100 ms |
 | If it has no replica, or all have been idle for 2 s | 400 ms. The leader extends its poll timeouts by 300 ms, and its routes for other logs can be that much older. |
 | While it knows no leader | All controllers, every 200 to 350 ms. The winner of an election notifies it at once. |
+
+## Details behind docs/membership.md (1.2.0)
+
+### Polls and commands
+
+Each node polls the controller leader about every 100 ms with a report on each of its replicas, and
+at once when something needs a decision. A node whose logs are all idle announces an interval of 400 ms, and the
+additional time does not count as silence. The leader answers from memory with the part of the chain
+table that changed after the node's version, and pushes every change to the nodes that act on it
+as soon as it commits.
+
+Only committed commands change the table. A command carries the changes of any number of logs and
+applies only to the state revision that it was decided from, so a repeated or late command does
+nothing. A no-op about every 150 ms confirms the leader's majority for all polls that arrived before
+it. Commit offsets are recorded once a second. A new leader decides nothing before its first commit.
+
+A process gets no table until its registration has committed. Incarnations are random, so an
+unregistered process takes over a node id only when the registered one has closed its connection or
+has been silent for 500 ms. If both keep polling for 3 s, the unregistered one is told to exit.
+
+A new data directory, or a node that returns after it was declared lost, gets no role until half of the other nodes have synced a
+[catalog](../docs/controllers.md#rebuild-the-table-from-the-nodes) that lists it. Restored controllers would otherwise not wait for it. While most nodes are down,
+status names those to start or to declare lost. A node without replicas must also have synced a catalog itself.

@@ -254,3 +254,24 @@ With only the quick compiler, the worst wait was 29, 22 and 26 ms instead of 41,
 | Separate timeouts for the network and the disk | Not built. On separate machines both reach 10 to 20 ms every few seconds. |
 | Lower compile thresholds in nodes | No difference in one trace on each kind of machine |
 | An 8-core machine for the whole cluster | Its steady p99 was 18 to 48 ms in the first two runs, which hides these effects. |
+
+## Details behind docs/membership.md (1.2.0)
+
+### The next epoch
+
+`LogPlanner.planLog` is a function of one log's record and the reports about it.
+
+1. [Faulty members](../docs/failure-detection.md) leave. The head stays if it can. Otherwise a member that knows each client's highest request id and has been
+   in every epoch since the last active one or since its last synced marker, without a restart, becomes head: the second
+   member, unless it is slow, is still copying, or has clearly less [headroom](../docs/placement.md#heads) than another.
+2. Learners that have caught up and [would not delay the chain](../docs/failure-detection.md#readmission) join at the tail,
+   as `SYNCING` unless they hold the whole log. Half of the nodes must first have synced a [catalog](../docs/controllers.md#after-most-controllers-restart) from after their listing.
+3. A member that is stopping or has a full disk leaves as soon as `min_chain_length` others remain.
+   A member that is draining, being moved or not making progress with its copy leaves after it has
+   been replaced, so a chain can be one member longer for the time of a copy. It also stays while the log needs it because
+   other members are in maintenance. The last member with the whole log is never surplus. If its disk is full, it stays and serves
+   reads, and appends get `DISK_FULL` until it has space or another member has copied the log. If it fails, a full holder that can catch up replaces it.
+4. No chain gets fewer than `min_chain_length` members, or fewer than `min_sites` [sites](../docs/sites.md). Until a learner is ready, dead members stay
+   listed, and only the head changes so that learners have a source.
+
+A member becomes `SERVING` when it reports that it is complete and misses no range.

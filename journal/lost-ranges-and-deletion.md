@@ -47,3 +47,42 @@ Here the target asks the members when it acts. Only active members of its own ep
 no member has an order. Whichever target asks last is therefore confirmed by `chain_length` holders that delete nothing, so orders
 can be concurrent and can be withdrawn. The same reply shows a different history, which the controller cannot see and which a
 restart or a restore used to hide. The window that remains is the one second for which a confirmation counts.
+
+## Details behind docs/membership.md (1.2.0)
+
+### Lost ranges
+
+`accept-data-loss` gives up exactly the ranges that no running holder and no [archive](../docs/archive.md#lost-entries) has, on a waiting or a running log. A running holder that the head does not reach counts with all that it has synced. The head stores a
+*gap* batch for each, which the other members copy like entries. A read stops before a
+gap, and a read inside it fails with `OFFSET_LOST`, whose message names the range and the next offset. A retry of a lost entry
+gets `REQUEST_EXPIRED`, unless no survivor has the clients' highest request ids; the preview then says that it can be appended again.
+If only those highest ids survived, it gets `REQUEST_UNDECIDABLE`, as does an unused id below its client's highest, because it may have been in the range.
+A request lookup gets the same answers. Trimmed offsets do not count as lost.
+
+The decision is final. A member that regains the entries, from its disk or from a returning holder, keeps them and still answers
+`OFFSET_LOST`, because the chain table lists every accepted range. A rebuilt table relearns them from the gaps. Outside the chain, a
+replica with such entries is `DIVERGED`. A member sends entries only within 3 s of a confirmation by a controller majority or by every
+member, so a removed node falls silent. Until those 3 s have passed, members answer `NOT_SERVING` for a newly lost range.
+A chain whose members were all declared lost, but still run and reach each other, cannot know that and serves on.
+
+### Deletion
+
+Absence from a chain deletes nothing. A deletion order names one process and an offset, and exists only while its reason
+holds (`DeletionPlanner`). Because an order can arrive late, the node asks the members itself, and deletes only within a second of
+their confirmation that they are active and durably hold those entries in the same history (`CopyConfirmations`).
+
+| Deleted | Ordered when | Confirmations |
+| --- | --- | --- |
+| A former member's replica | The chain is whole, and the node has been up and outside it for 60 s (10 s if draining, 30 min if its site has no member) | `chain_length`, in `min_sites` sites |
+| What an abandoned target had copied, but not what it committed as a member | Its disk is full, or it has been outside the chain for 5 minutes | 1 |
+| A `DIVERGED` replica | `chainlog log delete-replica` | None |
+
+A replica whose history turns out to differ becomes `DIVERGED` instead.
+
+#### Reasons
+
+The leader logs every new epoch with its evidence, and status lists the last 2,000:
+
+```
+Log default/0 epoch 2 FAILURE [node-0, node-2]: node-1 failed: node-0 reports it DISCONNECTED and its poll connection closed
+```

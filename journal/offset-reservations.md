@@ -102,3 +102,20 @@ can wait through the loss. A mark in the entry would change stored values. A cop
 ## What stays
 
 Fingerprints and leader epochs stay. A cluster before its finalization still assigns offsets again, stored logs have such histories, and restored disks can be started as if they were current.
+
+## Details behind docs/membership.md (1.2.0)
+
+### Gaps
+
+Each topic has a **reservation**: no head assigns an offset at or above it. The controllers raise it in steps of 1,000,000,000, whenever a log is within half a step of it,
+and nodes store it in their catalogs. A log can therefore continue above every offset that it ever assigned. This needs a [finalized](../docs/operations.md#rolling-restart-and-upgrade) cluster.
+No reservation passes the **offset limit**, which is 1,000,000 for each second of cluster time since the start of 2026. A restored [backup](../docs/controllers.md#copies-and-backups) continues there, so its first steps are smaller.
+
+| Event | Next offset |
+| --- | --- |
+| `accept-data-loss` gives up the end of a log | The reservation |
+| An adoption gives up enough disks to have formed a chain. Its preview names the logs. | 100,000,000,000 above the last known reservation, or the offset limit if that is lower |
+| An adoption has `--from-backup` | The offset limit, in every log. Later topics start there too. |
+| A deleted topic is created again | The deleted topic's reservation, in every log. It is the start offset, so the log has no gap. |
+
+The head appends the gap with its marker, and the epoch is active only once both have committed. It stores a gap again if every copy is damaged.

@@ -39,3 +39,26 @@ for syncs of 50 to 110 ms, which was not traced.
 
 Run 2 also showed a state that stays: a node with old replicas of two short logs has space for neither. Deleting one would trade a copy of one log for a copy of
 the other, so both wait for a node.
+
+## Details behind docs/membership.md (1.2.0)
+
+### Repairs
+
+A short chain recruits a former member at once, and a spare once it has been short for 1.5 s (100 ms if it is busy and a node has no replica, and at once if it
+cannot commit otherwise). The shortest chains choose first. Candidates are ranked by shared sites, hosts and racks, bytes to copy
+and [load](../docs/placement.md#replicas). A former member that returns later displaces a spare that has more to
+copy. A learner gets a competitor if its disk is full, if it is not ready after 1.5 s, or is stalled while a busy chain has been short for 100 ms, and a member whose copy makes no
+progress for 30 s is replaced, unless it waits for other copies on its node.
+
+**A copy reserves its disk space** (`SpaceLedger`): the bytes to copy, 5% and 32 bytes per entry for indexes, and the log's growth
+during a copy at 100 MB/s. It starts only where that fits beside the other reservations, and stops if something else takes the space.
+Status says how many bytes the best node lacks. Nodes on which all logs can reach their retention sizes come first. A move for balance or for
+slowness takes no other node, unless a present member lacks as much space.
+
+| Situation | What happens (`CopyPlanner`) |
+| --- | --- |
+| A holder is absent, and two members have the whole log | A spare joins, but at first copies only what that holder lacks. It waits 1 s for each 10 GB on the holder, from 1.5 s to 5 minutes. |
+| A copy's target restarts or is removed | The same, for at least 20 s. The target resumes its copy when it returns. While the chain is short, it keeps its reservation. |
+| The log fits on no node | The chain stays short until space is freed or a node is added. |
+| The same, and the chain cannot commit | A node joins without copying, and stores new entries in up to a quarter of its free space. When no node has such space left, this log refuses appends with `DISK_FULL`, and the others go on. |
+| No replica has the whole log, or space for it | The head fetches older entries from their holders for each read. Each replica applies the retention limits to its own entries, and the highest trim offset counts. |

@@ -139,3 +139,40 @@ Otherwise it halts, and compares its table with the nodes.
 A node becomes a member only after half of the nodes have synced a catalog from after it became a learner of that log. A rolled-back leader
 therefore either hears of that catalog, or knows the learner. A new topic likewise accepts appends only after half of the nodes have synced it.
 Until an upgrade from 1.1.0 is finalized, the halt lasts until every node has polled or is declared lost.
+
+## Details behind docs/membership.md (1.2.0)
+
+### Recovery
+
+**The coverage rule** (`CoverageRule`). Each epoch from the last one known to be active to the current
+one needs a report from one member with the incarnation named in it, or from all its members,
+because any number of restarted disks may be older than they look. A restarted member that discarded a damaged suffix does not suffice.
+Fewer restarted members are enough only when every other node of those epochs has reported, has come back with an empty disk or was declared lost.
+A single restarted member is never enough, because nothing shows whether its disk is old. The highest reported position must
+reach the recorded commit offset.
+
+A [rebuilt replica](../docs/storage-format.md#rebuilding-a-lost-checkpoint) gives no report, but its commit offset counts like the recorded one.
+
+A replica at that position becomes head, whatever ranges it lacks, if it has each client's highest request id. It waits for
+the longest lease first. If there is none, the highest replica becomes the reference: other holders align with it as
+learners, and it copies from them, until one qualifies. If the last epoch never became active and the only candidate has
+recently caused a fence, it is the reference for up to 500 ms, so that another replica can align with it and become head.
+
+A last working member that reaches neither a restarted member nor a spare is fenced too. The restarted member then leads, if it has
+committed everything that the other one holds, even if a standby has replaced it in an epoch that never became active.
+
+| `chainlog cluster status` says | What ends the wait |
+| --- | --- |
+| `epoch E is not covered without a report from N` | Start N, or state that no disk is old: `chainlog log resume`. If its disk is gone: `chainlog node declare-lost N`. Of a running node, that gives up only its earlier directories. |
+| `N may know a later epoch` | The same; see [controllers](../docs/controllers.md#after-most-controllers-restart). |
+| `only the restarted disk of N is left` | `chainlog log resume` if it has all its synced writes, and otherwise `chainlog log accept-data-loss`, which leaves a [gap](../docs/membership.md#gaps). |
+| `no member polls the controller` | Start the members, or declare them lost. |
+| `no intact replica of epoch E is left` | `chainlog log accept-data-loss`. If every running node has a `DIVERGED` replica, first delete one. |
+| `the longest replica ends at offset X, below the commit offset Y` | Start a missing node, or `chainlog log accept-data-loss`. |
+| `no node that is up has an intact copy of offsets X to Y`, `... all request ids of the removed offsets` | Start a holder, or `chainlog log accept-data-loss`; see below. |
+| `fewer than 2 members are ready`, `N failed: ...` | Start or add a node. |
+| A replica is `DIVERGED` | It holds entries that an accepted data loss, an adoption or a restore gave up. It joins no chain and stays on its disk until `chainlog log delete-replica`. |
+| The controller has halted | See below. |
+
+A leader that hears of a higher epoch or table version than it holds stops deciding, and heads stop
+admitting appends 3 s later. So does a restored one; see [controllers](../docs/controllers.md#restore-a-lost-majority).

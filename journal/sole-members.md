@@ -30,3 +30,16 @@ copies. Three would fail while one of three nodes is down. A cluster of one node
 ## Cost
 
 After a crash, a log with one member waits for one command. That includes a local cluster of one node.
+
+## Details behind docs/membership.md (1.2.0)
+
+### Sole members
+
+With a `min_chain_length` of 1, a log can commit on one member. Nothing fences that member, and no other disk shows what it has acknowledged.
+
+A node that is shut down records that in its directory, with the end of each log. A process whose logs reach those ends counts as the stopped one, also in the coverage rule,
+so its logs resume by themselves at any address and in any copy of those files.
+
+After a crash, its directory may be an old image, so each such log waits for an operator: `chainlog log resume` if the disk is current, and otherwise
+`chainlog log accept-data-loss`, which leaves a [gap](../docs/membership.md#gaps). A process at another address or in newly created files may also be a copy beside the running original. It is told to exit, unless the node was declared lost or the whole cluster has moved.
+If no other node runs, it stops polling instead, and only relays admin commands until it is restarted.
