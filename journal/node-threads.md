@@ -328,3 +328,13 @@ Kafka was slower too, but the commits were not alternated, so a regression is no
 | `low-rate`, p50 at 100 and 1,000/s | 1.3, 3.0 ms | 2.0, 1.8 ms |
 | `many-logs`, `heavy-skew`, `cold-reads`, `replay`: p99 | 35, 11, 25, 8.3 ms | Not comparable: 11 to 28% steal |
 | `bursts`, `fan-out`, `long-chains`: p99 | 13, 11, 10 ms | Not comparable: 31 to 34% steal |
+
+## Details behind docs/operations.md (1.2.0)
+
+### Configuration
+
+| Node key | Default | Meaning |
+| --- | --- | --- |
+| `liveness-connections` | `true` | Two threads with private descriptor tables hold idle connections from the peers, which close as soon as this process crashes. That depends on JVM internals. With `false`, peers detect a crash by `failure-timeout` or by the close of the other connections. |
+| `oversubscribed` | `false` | For a test machine with more nodes than processors: fewer wake-ups and half the disk writes, for tens of milliseconds of latency. |
+| `round-interval` | `2ms` | With over 128 connections appending within 100 ms, and up to 12,000 appends/s, the time between two polls of the client sockets. A longer one saves CPU time and adds half its length to an append. `0` turns rounds off. |
