@@ -89,3 +89,22 @@ One simulated run each, before `317b1225`: 500 devices, 32 times the measured co
 | Only one of the other four | over 30 | 0 to 1,865 |
 | Only slow start, which was not kept: with all others it drained in 8 s | 26 | 29 |
 | All but the estimate; the backoff; the reconnect rule; coalescing; the smaller window | 14.5; 7; 12; 9.5; 7 | 242; 4,095; 4,666; 773; 0 |
+
+## Details behind docs/java-client.md (1.2.0)
+
+### Options
+
+| Setter of `ClientOptions.Builder` | Default | Meaning |
+| --- | --- | --- |
+| `setTrustedCertificates`, `setTrustedAuthorities` | none | The cluster's `ca.crt`, or its parsed certificates. Either enables TLS 1.3 with host name verification. |
+| `setCredentialFile`, `setCredential` | none | See [security](../docs/security.md). The file is read for each connection, so renew it in place. Topic lookups use this credential, so it must cover every topic of the runtime's clients. |
+| `setSite` | none | Reads and subscriptions prefer a member in this [site](../docs/sites.md#readers). |
+| `setClusterId` | that of the bootstrap addresses | No request goes to a node of another cluster. Without it and without TLS, bootstrap addresses of two clusters are refused. |
+| `setAppendTimeout` | 2 min | `ClientOptions.UNLIMITED_TIMEOUT` never abandons an append. |
+| `setRequestTimeout` | 10 s | For reads, queries and the start of a subscription. Only a read whose own response is still arriving takes longer. |
+| `setSilenceTimeout` | 3 s | Replaces a connection that owes a response and ignores a ping. It grows with the round trip and the node's recent queueing, and doubles, up to 16 times, while that repeats. It also doubles while several nodes are silent. Failover does not wait for it. |
+| `setBufferBytes` | 32 MiB | Each client's unfinished appends to one log. All its logs together get twice as much, and an unavailable one never takes more than half of the rest. |
+| `setBlockWhenFull` | true | With a full buffer, `append` waits. If false, and always on an event loop, it is refused with `OVERLOADED`. |
+| `setSubscriptionCreditBytes` | 4 MiB | How far a node sends ahead of each listener |
+| `setTotalSubscriptionBytes` | 64 MiB | Undelivered entries of all subscriptions. Their credits shrink to fit, and a paused one past the limit fetches its entries again later. |
+| `setThreadCount` | 1 | Event loops of the runtime |

@@ -51,3 +51,20 @@ It now doubles back to that size whatever the delay.
 The gain on separate machines is **not established**. With 30,000 appends/s and a burst of 55,000, the worst waits were 11.1, 11.9 and 13.4 s with the
 change, and 5.2 and 26.6 s without; a third run left no result. The machines slowed during the series, and in four of the five runs members
 were removed as silent or handed over under the overload. With the change, the worst appends belonged to the three busiest clients, with windows of up to 138 KiB.
+
+## Details behind docs/java-client.md (1.2.0)
+
+### Connections and congestion
+
+| Subject | Behavior |
+| --- | --- |
+| Failover | For each log in use, a producer keeps a connection to the head and idle ones to the next two members. Long polls there announce a new head, so a failover needs no handshake. A reader does the same with the last two members. |
+| Descriptors | At most one for appends and one for reads per node, so three per log on a large cluster. A connection closes 5 to 10 minutes after its last use. With a round trip above 250 ms, no idle one is opened. |
+| Reconnection | Only a log with an append reconnects at once. If that handshake waits over 100 ms, the idle connections follow within 40 times that wait, at most 40 s. After an outage that broke all connections, a head that accepts the socket gets one to two silence timeouts before other members are tried. A closed connection is reset. |
+| Bytes in flight | Per client id and log: 128 KiB at first, 32 KiB above a round trip of 50 ms, or one append on a slow link. The window grows up to 16 MiB while it adds less than 50 ms or half a round trip. Queueing above 500 ms halves the number of appends in flight, down to 16. A failover resends only this window. If that is lost too, one append goes first. |
+| A late append | Once an append is late, after 50 ms on a fast link, the later ones of its client id and log wait in the client and then share a write. Reports to a follower and pings back off with the wait. |
+| A queue at a node | After a response that queued for 50 ms or more, a wait of up to twice that time, at most 10 s, causes no ping, route search or new connection, and one report in 4 s. One prompt round trip ends this. |
+| A temporary refusal | The client backs off from 4 to 250 ms, probes with one append, and doubles that in each round trip. |
+| Timeouts | Those of handshakes, silence and lateness grow with the measured round trip. |
+| Host names | They are resolved on other threads, and every address is tried. The last answer is used through a DNS outage. The JVM caches an answer for 30 s, so lower its security property `networkaddress.cache.ttl` if nodes change their addresses. |
+| TLS | A second connection to a node within a day resumes the session. `netty-tcnative-boringssl-static` on the class path is used if present. With it, `-Djdk.tls.namedGroups=X25519MLKEM768,x25519` selects a post-quantum key exchange, at twice the node's cost per handshake. |

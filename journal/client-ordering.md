@@ -97,3 +97,30 @@ or a client that outlives a restore to lower epochs could never append again.
 
 A wrong guess: that a head's pipeline spans one term. It survives epochs that the node never saw, so its held appends are now redirected then.
 `AbandonedAppendScenarioTest` fails in all 10 seeds under each of the mutations `admit-replaced-connection` and `admit-append-of-earlier-term`.
+
+## Details behind docs/java-client.md (1.2.0)
+
+### Append
+
+An append that fails also ends every later append of that client id and log that was submitted before you could see the
+failure: before its future was done, or before its callback returned. Their results follow in order, with `PREDECESSOR_MISSING` if
+the cause concerns only the first entry. A repeat of a stored entry among them may still be acknowledged. Repeat the others in order. An append that you submit afterwards, or from that callback, is accepted.
+A refusal that `append` returns at once, such as for a full buffer, counts as seen.
+
+Each process takes its automatic ids from a random block above the client id's highest, and stores a random producer id with
+each entry. If two processes of one client id choose the same id, the head detects it and the client changes block, so both events
+are stored. Order holds within each process.
+
+`append` follows a topic's name. `appendToTopic(layout, entry, callback)` takes a result of `getTopicLayout`, and is refused with
+`UNKNOWN_TOPIC` once the topic has been deleted and created again.
+
+### Threads
+
+If a callback blocks its event loop in another way, a watchdog thread logs its stack and fails the waiting queries after the request
+timeout. After the append timeout, it ends the appends as `UNKNOWN`, or as `REFUSED` if they have no automatic id yet, and runs their callbacks itself. While the callback of a failed append
+runs, `append` on other threads waits for it. After 2 s, an append to the failed log is refused before `append` returns.
+An append of a thread that holds a lock for which the callback waits is refused too, in order. Until that result is delivered,
+later appends to the log are refused before `append` returns, except those of failure callbacks.
+
+A gateway calls `client.withClientId(id)` to append for many client ids over one client's connections.
+The state of an idle client id is freed within two minutes.

@@ -36,3 +36,22 @@ CRC32C can locate one flipped bit. It was not used: after wider damage it "corre
 
 `QueueDamageTest` flips a bit of every byte of every file, truncates segments at every length, and tears a record at every length.
 The loss of a manifest slot together with its segment is reported only if the slot is corrupt rather than zeroed or cut off.
+
+## Details behind docs/java-client.md (1.2.0)
+
+### Disk queue
+
+| Situation | Behavior |
+| --- | --- |
+| The queue is at its byte limit | `enqueueEvent` throws `DISK_FULL`. Nothing is dropped. |
+| The file system is full | `enqueueEvent` throws `IOException`; after a torn write, reopen the queue. Sending continues in the space of the files `*reserve`, at most 2,240 KiB, and frees the disk. |
+| A read or a write fails while sending | The queue logs an error and retries. `waitUntilSent` throws if the failure lasts until its timeout. |
+| The topic is missing or the credential is rejected | The queue logs a warning and retries. Later events of those logs wait. |
+| The topic was deleted and created again | Events that were stored before the queue noticed, or by an earlier process, become undeliverable with `UNKNOWN_TOPIC`. `resendEvent` sends them to the new topic. A queue that has never reached the topic, or was written by release 1.0.0, uses the first one that it finds. |
+| One log is unavailable | The other logs continue, and their sent events are removed from the disk. |
+| The event can never be appended, for example because it is too large | The listener gets the refusal, and `undeliverable/` keeps the payload, topic, key and headers. `listUndeliverableEvents` and `resendEvent` send it again. On a nearly full disk, the event is listed from its segment, and `waitUntilSent` throws until it is copied or resent. Later events wait only if a copy-on-write file system has no block for an overwrite even after the reserve is deleted, as with snapshots. |
+| An event was sent just before a crash, or is resent twice, and its id has been trimmed from the log since | The same, with `REQUEST_EXPIRED`. It was almost certainly stored. With `REQUEST_UNDECIDABLE`, the log has lost the record of whether it was. |
+| Another process has used an event's request id | The event is stored under another id, which the listener gets. |
+| A crash tore an event before `enqueueEvent` returned | It is discarded without a report. |
+| A file is corrupt, truncated or deleted | The queue repairs its own metadata and sends every intact event. If a confirmed event may be lost, the listener gets `UNKNOWN` with `CHECKSUM_MISMATCH` and request id -1, and `waitUntilSent` throws `QueueDamageException`, also after a restart, until you pass each element of `listDamage` to `dismissDamage`. The remaining bytes stay in `undeliverable/*.damaged`. An undeliverable event is checked when it is listed; deleting both of its files discards it. |
+| The directory is in use, or its file `identity` is corrupt or names another client id | `open` throws. |
