@@ -48,3 +48,19 @@ Replays still pass the core thread. It handles one list of references for each 3
 
 1.0.0 reserved a frame's declared length when its header arrived, so 32 idle connections blocked a loop's large appends. `InputBudget` charges received
 bytes, and reserves whole messages only when half of its memory is used. Charging alone would deadlock with every message half received.
+
+## Details behind docs/architecture.md (1.2.0)
+
+### Overload
+
+A node serves its work in this order.
+
+| Work | How it keeps its priority | Class |
+| --- | --- | --- |
+| Protocol | The core thread takes one chunk of requests from a client loop at a time. Handshakes have their own threads. | `ClientLoop` |
+| Appends of client ids with at most 8 KiB uncommitted | They wait only for older appends that the chain has room for. | `AdmissionQueue` |
+| Other appends | Connections take turns by bytes at the socket; credentials and their client ids do at the head and in the Kafka listener. They may fill the chain with 25 ms of work, and their [quotas](../docs/quotas.md) apply at admission. | `ReadQuantum`, `FairQueue`, `ProduceScheduler`, `BulkWindow`, `QuotaEnforcer` |
+| Tailing readers | Their entries are sent after the acknowledgements. With hundreds of them, pushes and heartbeats become less frequent. | `ReaderOutput`, `SubscriptionTable` |
+| Readers on disk, less than 10 s behind | Their rate halves while a chain link has unsent bytes, down to 4 MB/s, and otherwise doubles every 0.1 s. | `BandwidthShare` |
+| Copies | See [pacing](../docs/architecture.md#pacing). | |
+| Replays of older entries | Their rate also halves while such a reader waits, and doubles every second. | `WorkScheduler` |

@@ -59,3 +59,30 @@ because the runs are mirrored. No exact representation of sparse ids avoids that
 P2 says that a trimmed id is expired and that every other id is new, so the index must encode the set of all ids. Consecutive ids merge into one range
 for each client and cost nothing. Ids with a mean gap of 64 have about 7.4 bits of entropy each, against the 2 to 4 bytes of the two mirrored runs. Merging
 old ranges would bound the size, and refuse new events as 1.0.0 did. Only the deletion of a replica frees its rows.
+
+## Details behind docs/architecture.md (1.2.0)
+
+### A copy
+
+| Where | Step | Class |
+| --- | --- | --- |
+| Leader | It makes a node a **learner** of the short chain, and reserves space on it. | `LearnerPlanner`, `CopyPlanner` |
+| Target | It keeps what agrees with the head's history and follows the tail. If it is further behind than the tail's memory, it skips to the commit offset. The skipped offsets become a **missing range**. | `LearnerRole`, `StreamReceiver` |
+| Leader | Once the learner keeps up, a new epoch adds it at the tail as `SYNCING`. New appends have full redundancy. | `Admission`, `ChainPlanner` |
+| Target | It fetches the missing ranges from the other holders in parallel, in adjacent stripes of 64 MiB, those with the fewest holders first, and least from the head. A holder counts only within the history that it provably shares. | `RangeCopier`, `CopySources` |
+| Holders | They read committed batches and send them. | `CopySource` |
+| Target | It checks the batches against its own history and writes them. A store checkpoint makes them durable, so the copy resumes after a crash. | `FetchVerifier`, `CopyWriter` |
+| Leader | When the target reports that it holds everything, it becomes `SERVING`. | `ReportRecorder` |
+
+Damaged data also becomes a missing range, so repair is the same copy. What no holder has comes from the [archive](../docs/archive.md#lost-entries) (`ArchiveCopier`).
+
+Beside the entries, `ClientIndexCopier` imports the request ids of the missing ranges from any holder with the same history.
+
+| The replica has | As head it decides alone | Size for 20,000 clients |
+| --- | --- | --- |
+| Each client's highest id. It can now be head | Ids above the highest | 0.7 MB |
+| The exact set of ids | Every new id | From 0.7 MB; see [sizing](../docs/sizing.md#disk) |
+| The entries | Every retry | |
+
+For any other id, `RequestLocator` asks the holders, and only that client waits. A `SYNCING` head serves reads of the entries that it holds.
+If no other member serves, it fetches the others from a holder for each read (`ReadThroughLog`).

@@ -170,3 +170,20 @@ I had two explanations for the latency, and both were wrong.
 Of the 12 ms that the traced copy added at p99, the writes explain 3. The machine had 7 to 21 runnable threads on its 8 cores, so the rest is probably scheduling.
 On separate machines the tunnel takes the cores. Collections no longer matter: the target had ten in a whole run. A higher rate would raise a latency that already
 misses its target, so the pacer is unchanged. A lower priority for the copy's threads was not tried.
+
+## Details behind docs/architecture.md (1.2.0)
+
+### Pacing
+
+Each node has one *paced rate* for copies and reads from disk (`BulkPacer`). It starts at 200 MB/s, and rises while a sync plus a round trip between
+members takes less than 1.8 times its baseline latency plus 0.5 ms. Otherwise it falls, down to 16 MB/s or the rate that `copy-deadline` requires,
+whichever is higher. To measure the baseline, all nodes pause these transfers for 100 ms every 3 s of the wall clock (`CongestionEstimator`).
+
+| Traffic | Limit |
+| --- | --- |
+| A copy | The target's paced rate, which also falls when a source is congested. A window of 256 KiB to 6 MiB keeps the network's queue short, and a source delays its replies while a chain link has a backlog. `chainlog cluster set-copy-limit` adds a cap. |
+| A subscription that reads from disk | The paced rate. A node that serves a copy slows its readers first. |
+| The same, less than 60 s behind | Also three times its log's append rate, so it catches up on a loaded node |
+| A `Read` of 32 KiB or more from disk, such as an HTTP page | The paced rate. After 2 s of waiting it is refused as `OVERLOADED`, which the Java client retries. |
+
+At the lowest rate, readers that are more than 60 s behind do not catch up if their logs together grow faster than that.

@@ -112,3 +112,17 @@ Current polls then let both gateways take a slow upload from each other, six tim
 - A gateway reads from a random follower, whatever its site.
 - A device whose open connection to its gateway goes silent, while other gateways still reach that one, moves only after 1 s.
 - Credit is a fixed share of the head's queue. It does not follow the head's load.
+
+## Details behind docs/architecture.md (1.2.0)
+
+### Through a gateway
+
+Each thread of a gateway has its own `GatewayCore`, with a link to every member and standby.
+
+| Where | Step | Class |
+| --- | --- | --- |
+| Gateway | The append joins the stream of its connection, log and client id, and waits for the log's credit at the head. | `LogForwarder`, `RelayStream` |
+| Gateway | It is written at once if the link has no unanswered append, and otherwise within 2 ms. | `Uplink` |
+| Head | The stream counts as a connection of its own, with the device's credential id. | `ForwardedStreams` |
+| Gateway | At a new head it repeats each stream in order, and the device resends nothing. After 5 s without a head, it fails the appends. | `LogChain`, `RelayStream` |
+| Spare | A device reports a late append. The spare probes that gateway, and after 70 ms of silence announces itself as the route. | `PeerGateways`, `RouteAnnouncer` |

@@ -34,3 +34,23 @@ and 337, 378 and 363/s after, alternating on 24 vCPUs and ext4. Only the first r
   pass through the same nodes in opposite orders. A node that follows many busy heads at once can still exceed a small heap.
 - **The sum of all limits** exceeds a 96 MiB heap, and the limits by count assume payloads of at most 1 MiB.
 - **Throughput of small nodes** with 1 MiB payloads is about 100 appends/s or less. A refused append is sent again in full.
+
+## Details behind docs/architecture.md (1.2.0)
+
+### Limits
+
+| Queue | Per log | Per node | When it is full |
+| --- | --- | --- | --- |
+| Admitted, uncommitted appends | 8 MiB | 16 MiB | The head holds further appends |
+| Held appends | 24 MiB | 32 MiB | `OVERLOADED`. Bulk senders get it an eighth earlier, or after a wait of 1 s, and a credential that holds 768 KiB another eighth earlier |
+| Uncommitted batches in middles and tails | | 1/16 of the heap | Each log takes one batch at a time |
+| Requests at the read barrier | 20,000, for 2 s | | `OVERLOADED`, `UNAVAILABLE` |
+| Subscriptions | 20,000 | One for each 4 KiB of heap; half of them on one connection | `OVERLOADED` |
+| Responses that native clients have not read | | 48 MiB for each client thread; an equal share once all exceed 1/4 of the heap's size | The connections with the most are closed |
+| Results of disk reads; subscriptions' read-ahead | | 1/16; 3/64 of the heap | Reads wait in order |
+| Blocks and indexes of archives | | 1/32 of the heap | Prefetching stops; reads wait for up to 2 s |
+| Entries in responses that are not yet encoded | | 3/64 of the heap | Subscriptions pause; reads get `OVERLOADED` |
+
+The first two shrink in proportion on a heap below 512 MiB. Each also has a reserve of 1/64 of the heap for logs that use less than
+64 KiB, so a log that cannot commit does not stop the others. A client that waits for a lookup holds at most a third of its log's
+held appends. The held appends of a closed connection are dropped.

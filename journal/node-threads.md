@@ -338,3 +338,15 @@ Kafka was slower too, but the commits were not alternated, so a regression is no
 | `liveness-connections` | `true` | Two threads with private descriptor tables hold idle connections from the peers, which close as soon as this process crashes. That depends on JVM internals. With `false`, peers detect a crash by `failure-timeout` or by the close of the other connections. |
 | `oversubscribed` | `false` | For a test machine with more nodes than processors: fewer wake-ups and half the disk writes, for tens of milliseconds of latency. |
 | `round-interval` | `2ms` | With over 128 connections appending within 100 ms, and up to 12,000 appends/s, the time between two polls of the client sockets. A longer one saves CPU time and adds half its length to an append. `0` turns rounds off. |
+
+## Details behind docs/architecture.md (1.2.0)
+
+### Threads of a node
+
+One **core thread** owns all replicas, the connections to other members and the timers, so the protocol has
+no locks. Handshake threads accept and authenticate clients. Client loops decode and check requests and pass them to it in groups, [every 2 ms](../docs/operations.md#configuration) under a moderate load from many connections. One writer thread writes and
+syncs for all logs together. Disk reads, copies, checkpoints and [echoes](../docs/failure-detection.md#busy-or-stopped) have threads of their own. Two more threads each hold an idle
+connection to every peer, which closes as soon as the process crashes (`SocketHolder`).
+
+For about 2 s after it starts, a node also runs a private three-node cluster with a gateway in memory, on loopback ports of
+its own (`server.warmup`). That compiles the code that it needs when it first joins a chain or becomes head.
