@@ -86,3 +86,15 @@ Beside the entries, `ClientIndexCopier` imports the request ids of the missing r
 
 For any other id, `RequestLocator` asks the holders, and only that client waits. A `SYNCING` head serves reads of the entries that it holds.
 If no other member serves, it fetches the others from a holder for each read (`ReadThroughLog`).
+
+## Details behind docs/storage-format.md (1.2.0)
+
+### Client index
+
+A cache of 1/32 of the heap, at most 128 MiB, holds each recent client's highest id and up to four ranges of unused ids below it.
+A rising id therefore needs no disk access. Any other id reads about one page of each run, and only its client waits. Followers
+fill their caches as entries commit.
+
+The `clients` files of version 1 have only each client's highest id and highest trimmed id, so the ids below the latter are undecidable. The first start converts them, and the
+node then reads the ids of its entries at about 50 MB/s. Until it has, lookups use the hints, and a trim waits for the ids that it would remove.
+On a full disk, the converted files stay in memory until the first checkpoint. The node does not start if they exceed the size of the cache.

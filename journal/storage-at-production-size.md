@@ -64,3 +64,28 @@ A probe beside the deletion of 1.5 GB never waited 13 ms, so the freeing of bloc
 | --- | --- | --- | --- |
 | Steps of 8 MiB | 5.3 | 6.0 | 7.2 |
 | Steps of 2 MiB | 3.9 | 3.4 | 2.5 |
+
+## Details behind docs/storage-format.md (1.2.0)
+
+### Background work
+
+| Work | Behaviour |
+| --- | --- |
+| Scrub | Every 10 s it looks for deleted files and opens 16 data files and their indexes. It verifies all files at 512 KiB/s, or faster if a pass would take more than 7 days |
+| Trimming | Reads only the batches at the trim offset, and the exact size of what remains from the index. A replica outside its chain trims once a member has confirmed its history. One that lacks the last trimmed entry gets its timestamp and fingerprint from another holder |
+| Deleting files | Data files that a checkpoint lists as obsolete are deleted one at a time, in a tenth of the time unless space is low |
+| Compaction | Rewrites a file that is damaged, or less than half live and no longer shrinking. With less than 2 GiB free, also one that still shrinks. With less than 1.25 GiB, every file of which 1/16 is dead |
+| [Erasure](../docs/operations.md#erasure) | Rewrites every file with a dead batch: after the deletion of a log, after a start, and otherwise after 24 hours |
+
+#### Errors
+
+| Error | Behaviour |
+| --- | --- |
+| Less than 1 GiB free, `space-reserve` included | The disk counts as full: appends are refused and copies wait. Appends in flight, markers, checkpoints and compaction continue |
+| No space at all | The node releases 16 MiB of `space-reserve`, and repeats the operation after 50 ms |
+| The query of the free space fails | A running node logs a warning, and adjusts the last result by the changes of its own files. A write that finds no space sets that estimate to 0. A starting node exits |
+| No free descriptor, or a file cannot be opened for a write | The operation is repeated every 50 ms, with a warning after 5 s |
+| A failed sync, or any other failed write | Final. Nothing later becomes durable, and the node stops |
+
+At most 64 idle files are open. Memory grows by one segment for each log in each data file.
+Logs that are appended to together are interleaved on disk, so one of many is replayed with small reads.

@@ -76,3 +76,37 @@ meanwhile. The options were compared by reasoning, not measured.
 | One parity page for 128 pages | Chosen. It adds 0.8% to a large file, and restores a page with a read of 512 KiB. |
 
 A deleted file, or two damaged pages of one group, still cause the full rebuild.
+
+## Details behind docs/storage-format.md (1.2.0)
+
+### Files
+
+| Kind | Holds | If it is damaged or deleted |
+| --- | --- | --- |
+| `stream.data` | The ordered changes to the ends of all logs | The affected batches are copied from a peer; see [Unreadable data](../docs/storage-format.md#unreadable-data) |
+| `copy.data` | Batches copied from a peer or moved by compaction | The same |
+| `stream.index`, `copy.index` | The location of each batch in the data file of that number | The data file is scanned and rewritten |
+| `hints` | Sorted hashes of request ids, with offsets | A parity page restores one page of 128, and the scrub rewrites the file. After more damage, all hints are rebuilt from the logs |
+| `ids`, `ids.mirror` | The [client index](../docs/storage-format.md#client-index) | The other copy is used. Without both, the logs are read again and a peer supplies the ids of trimmed entries |
+| `checkpoint`, `checkpoint.mirror` | The cluster id, the node id, the state of every log, and the list of all other files | The other copy is used. Without both, the node starts empty under a new storage id and keeps the old files for a [rebuild](../docs/storage-format.md#rebuilding-a-lost-checkpoint) |
+| `space-reserve` | Nothing. It allocates half of the stored bytes, from 16 to 512 MiB | It is created again |
+| `catalog-reserve` | Nothing. A failed write of the [catalog](../docs/controllers.md#rebuild-the-table-from-the-nodes) releases its 1 MiB | It is created again |
+| `shutdown` | The processes that were shut down on this directory, and the last synced position of each log | A start counts as one [after a crash](../docs/membership.md#sole-members) |
+| `lock`, `direct-io-probe` | Nothing. A node locks one, and tests for direct I/O on the other | It is created again |
+
+While hints or ids are rebuilt, a replica asks the other holders about the requests that it cannot decide.
+A hint file mixes all logs and does not record its offsets, so **one deleted hint file makes the node read all its logs again**.
+The rebuild resumes after a restart. It has one read of 512 KiB in flight for each log, and is not paced.
+
+### Index and hint files
+
+A *run* is the rows of consecutive batches of one log. In memory a log is a list of *segments*, each a window on a run, usually
+one for each data file. Committed offsets that no segment holds are the log's *missing ranges*. A read finds the
+segment in memory, searches its rows by interpolation, and reads batches within 32 KiB of each other with one request. Up to 16
+threads issue the requests concurrently.
+
+A **hint** is a key and an offset. The key is 47 bits of a hash of log id, client id and request id, followed by the low 16
+bits of the log id. Recent hints are in memory, and each checkpoint writes them as one sorted file. Four to 32 files of similar
+size are merged into one of at most a quarter of all hints, which drops the hints of trimmed entries and deleted logs. When such stale
+hints exceed an eighth of the live ones, the files with that share are rewritten. A lookup reads the entry behind each
+matching hint, so a stale or colliding hint only costs a read. Hints are searched only for the offset of a retry.

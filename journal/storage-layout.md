@@ -152,3 +152,22 @@ io_uring is then at most a quarter faster. It stays for its processor time, 5 ag
 
 Every build had one round of 90 to 140 ms. Linking `fallocate` through the foreign function API when the directory opens, and
 not in the first round, cut the worst round to 15 to 30 ms.
+
+## Details behind docs/storage-format.md (1.2.0)
+
+### Data files
+
+Data files use direct I/O where the file system has it. Records are packed: a write rewrites the earlier bytes of its first
+4 KiB page unchanged from memory, and pads its last page with zeros. Like any log that appends through the page cache, this assumes that
+a power loss leaves each sector with its old or its new content. A stream file is preallocated in steps of up to 16 MiB,
+and is cut to its length when it has ended. A write of up to 32 KiB that reaches an unwritten page also zeroes the next 256 to
+384 KiB, so that most syncs change no metadata. Zeros take at most 3.5 MB/s and a fifth of the writer's time.
+Files are never recycled.
+
+### Checkpoint
+
+A checkpoint ends the open data files, so every data file is either covered by it or replayed from its start. One begins
+after 256 MiB, 262,144 records, 350,000 entries or a full client cache, within 2 s of the creation or deletion of a log or the last write of a copy,
+and within 30 s of a trim. That last delay grows to 50 ms for each data file, so that the files of a large store reach their full size. It
+syncs the stream, the copy file, the new index, hint and client files and the directory, then itself, and only then deletes
+what earlier checkpoints referred to. Appends continue meanwhile. Copies and trims count as durable only after a checkpoint.
