@@ -59,3 +59,18 @@ In a profile of the leader, 30% of the samples decode polls, 28% plan logs and 3
 
 With 4 of 150 nodes lost, the last failed member was removed after 351 ms, and 70 nodes received replicas, at most 3 each. On the 3 cores, beside a compilation,
 the leader fell 1.2 s behind in that phase and removed a live member.
+
+## Moves without a fault
+
+`average.json` had 1 to 5 epochs in each run, and overload runs up to three, some during the backlog. Each handover of a busy log is a wait of its own, and a gain of 15% in work per core bought nothing measurable.
+
+| Option | Verdict |
+| --- | --- |
+| Move only from a node above 70% | Rejected on paper. The move would then come at peak, when it costs most, and not while the load is still rising. |
+| Move only for a measured gain in utilization | Rejected on paper. It lags, and nodes on one machine report the same. |
+| **A gain of 30%, never in a backlog; moves for counts only off peak** | Chosen. Ratios of work do not change when all rates rise, so the moves end early. |
+
+After a fault at peak, the counts used to be restored 10 s later, with one or two more epochs for each log of that node (12 logs in `LoadBalanceTest.restoresTheCountsAfterAFailureOnlyOffPeak`; now none until the load falls).
+A site's heads still return at once, because its loss would otherwise take more than its share.
+
+A shared standby now starts after 20 s of load instead of 60. In the model, all of 64 logs on 70 nodes then have one 35 s after the load starts, and none had before.

@@ -53,6 +53,65 @@ class LoadBalanceTest extends LoadFixture {
   }
 
   @Test
+  void movesHeadForItsWorkOnlyAfterItsBacklog() {
+    startCluster(3, 20_000);
+    cluster.getMember(2).setUtilization(8, 10, 0);
+    cluster.getMember(0).hasBacklog = true;
+    cluster.runFor(60_000);
+    assertThat(listPlannedChanges()).isEmpty();
+
+    cluster.getMember(0).hasBacklog = false;
+    cluster.runFor(3000);
+    assertThat(listPlannedChanges()).hasSize(1);
+  }
+
+  @Test
+  void givesEveryBusyLogAStandbyAndItsFinalHeadSoonAfterTheLoadStarts() {
+    startCluster(70, new long[64]);
+    cluster.runFor(15_000);
+    long[] rates = createSkewedRates(150_000);
+    IntStream.range(0, 64).forEach(logId -> cluster.appendRatesByLogId.put(logId, rates[logId]));
+    cluster.runFor(35_000);
+    assertThat(cluster.getStatus().logs()).allMatch(log -> listStandbyIds(log).size() == 1);
+    int changeCount = listPlannedChanges().size();
+
+    long[] peakRates = createSkewedRates(400_000);
+    IntStream.range(0, 64)
+        .forEach(logId -> cluster.appendRatesByLogId.put(logId, peakRates[logId]));
+    cluster.nodes.forEach(node -> node.setUtilization(4, 40, 0));
+    cluster.runFor(60_000);
+    assertThat(listPlannedChanges()).hasSize(changeCount);
+  }
+
+  @Test
+  void restoresTheCountsAfterAFailureOnlyOffPeak() {
+    startCluster(12, LongStream.generate(() -> 1000).limit(48).toArray());
+    cluster.nodes.forEach(node -> node.setUtilization(4, 55, 0));
+    cluster.runFor(15_000);
+    ModelNode paused = cluster.getMember(0);
+    paused.paused = true;
+    cluster.runFor(5000);
+    paused.paused = false;
+    cluster.runFor(60_000);
+    int changeCount = cluster.getChanges().size();
+    assertThat(sumOverMembers(paused.id, _ -> 1)).isZero();
+
+    cluster.nodes.forEach(node -> node.setUtilization(4, 20, 0));
+    cluster.runFor(60_000);
+    assertThat(cluster.getChanges()).hasSizeGreaterThan(changeCount);
+    assertThat(sumOverMembers(paused.id, _ -> 1)).isGreaterThan(8);
+  }
+
+  /** Returns the rates of 64 logs, of which the busiest has eight times that of the last. */
+  private static long[] createSkewedRates(long totalRate) {
+    double totalWeight =
+        IntStream.rangeClosed(1, 64).mapToDouble(rank -> 1 / Math.sqrt(rank)).sum();
+    return IntStream.rangeClosed(1, 64)
+        .mapToLong(rank -> (long) ((double) totalRate / Math.sqrt(rank) / totalWeight))
+        .toArray();
+  }
+
+  @Test
   void movesHeadOnceAwayFromSaturatedNode() {
     startCluster(3, 20_000);
     cluster.runFor(30_000);

@@ -30,7 +30,7 @@ public final class Balancer {
     if (spread != null || view.epochAgeMs() < Timeouts.BALANCE_MS || view.inBackoff()) {
       return spread;
     }
-    Change.PutLog move = planMoveToHolder(view, placement);
+    Change.PutLog move = view.hasBacklog() ? null : planMoveToHolder(view, placement);
     if (move != null) {
       return move;
     }
@@ -68,9 +68,15 @@ public final class Balancer {
         && new ChainHealth(view).getRetainedMembers().size() == chainLength;
   }
 
-  /** Without an operator, a replica moves only to a node with at least two members fewer. */
+  /**
+   * Without an operator, a replica moves only to a node with at least two members fewer, and at
+   * peak only from a node that lacks headroom.
+   */
   private static Change.@Nullable PutLog planMoveToHolder(ChainView view, Placement placement) {
     NodeLoads loads = placement.getLoads();
+    boolean isCheap =
+        !getLoad(view, placement).isSignificant()
+            || Headroom.isOffPeak(listMemberNodes(view).getFirst());
     for (ReplicaView holder : view.replicas().values()) {
       if (view.isMember(holder)
           || holder.report() == null
@@ -80,6 +86,7 @@ public final class Balancer {
       }
       List<NodeView> sources =
           listMemberNodes(view).stream()
+              .filter(member -> isCheap || !Headroom.isRelaxed(member))
               .filter(
                   member ->
                       loads.countMembers(member.getId()) >= loads.countMembers(holder.getId()) + 2)

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses the member that heads a log. A head moves, in this order of priority, away from a node
  * that is saturated or has a lasting backlog, to a node with less work per core, to one with fewer
  * heads per core, or to a site with fewer heads. No rule undoes an earlier one, so the moves end.
+ * Only the first rule moves a head during its backlog, to which a handover adds.
  */
 final class HeadBalancer {
   /** Below the inverse of {@link Headroom#MAX_WORK_RATIO}, so that the head does not move back. */
@@ -110,11 +111,15 @@ final class HeadBalancer {
   }
 
   private boolean lowersWork(NodeView target) {
-    return load.isSignificant() && keepsWorkBelow(target, Headroom.MAX_WORK_RATIO);
+    return load.isSignificant()
+        && !view.hasBacklog()
+        && keepsWorkBelow(target, Headroom.MAX_WORK_RATIO);
   }
 
   private boolean lowersHeadCount(NodeView target) {
-    return compareHeads(target, head, loads) < 0 && isNeutralForWork(target);
+    return compareHeads(target, head, loads) < 0
+        && (!load.isSignificant() || Headroom.isOffPeak(head))
+        && isNeutralForWork(target);
   }
 
   private boolean lowersSiteHeadCount(NodeView target) {
@@ -127,7 +132,8 @@ final class HeadBalancer {
   }
 
   private boolean isNeutralForWork(NodeView target) {
-    return !load.isSignificant() || keepsWorkBelow(target, MAX_NEUTRAL_WORK_RATIO);
+    return !load.isSignificant()
+        || (!view.hasBacklog() && keepsWorkBelow(target, MAX_NEUTRAL_WORK_RATIO));
   }
 
   /** The work per core does not show other programs, so the measured utilization has a veto. */

@@ -10,8 +10,11 @@ final class Headroom {
   /** The utilization below which a node takes over from a saturated one. */
   private static final int RELAXED_PERCENT = 70;
 
+  /** With less, a node is off its peak, and a handover costs its clients little. */
+  private static final int OFF_PEAK_PERCENT = 30;
+
   /** A head moves for its work only if that lowers the work per core to this share. */
-  static final double MAX_WORK_RATIO = 0.85;
+  static final double MAX_WORK_RATIO = 0.7;
 
   /**
    * The same for the work per available core. The kernel's work for a head's sockets counts as
@@ -23,6 +26,15 @@ final class Headroom {
 
   static boolean isRelaxed(NodeView node) {
     return node.getUtilization().computePercent() < RELAXED_PERCENT;
+  }
+
+  /** Other programs do not count, because they may never end. */
+  static boolean isOffPeak(NodeView node) {
+    NodeUtilization utilization = node.getUtilization();
+    return Math.max(
+            utilization.usedMillicores() / (10 * node.getCoreCount()),
+            utilization.coreThreadPercent())
+        < OFF_PEAK_PERCENT;
   }
 
   /** Returns the cores that {@code work} takes on {@code node}, which already does it. */

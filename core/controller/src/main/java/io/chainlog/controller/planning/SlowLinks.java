@@ -1,5 +1,6 @@
 package io.chainlog.controller.planning;
 
+import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.Suspicion;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,10 +46,19 @@ final class SlowLinks {
         links.stream().filter(link -> link.receiver().isSameNode(replica)).count());
   }
 
-  /** Returns by how much a queue on the slowest link may delay a running node's answers, or 0. */
+  /**
+   * Returns by how much a queue on the slowest link may delay a running node's answers, or 0. A
+   * pause during a transfer lowers its rate too, but no link is slower than the log that it
+   * carries.
+   */
   long estimateQueueingMs() {
     return links.stream()
-        .mapToLong(link -> QUEUE_BYTES * 1000 / link.bytesPerSecond())
+        .mapToLong(
+            link -> {
+              ReplicaReport report = link.receiver().report();
+              long logRate = report == null ? 0 : report.appendBytesPerSecond();
+              return QUEUE_BYTES * 1000 / Math.max(link.bytesPerSecond(), logRate);
+            })
         .max()
         .orElse(0);
   }

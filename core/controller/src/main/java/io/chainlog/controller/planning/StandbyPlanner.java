@@ -31,7 +31,7 @@ public final class StandbyPlanner {
   private static final long REPLACEMENT_DELAY_MS = 300_000;
 
   /** How long a log must be busy before it is copied to a node with other roles. */
-  private static final long BUSY_DELAY_MS = 60_000;
+  private static final long BUSY_DELAY_MS = 20_000;
 
   private final Placement placement;
   private final NodeLoads loads;

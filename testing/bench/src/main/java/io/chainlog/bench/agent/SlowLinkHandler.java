@@ -25,6 +25,7 @@ final class SlowLinkHandler extends ChannelDuplexHandler {
   private final Fault.Traffic traffic;
   private final DelayQueue inbound;
   private final DelayQueue outbound;
+  private boolean hasForwardedRead;
 
   private record DelayedEvent(long arrivalNanos, int byteCount, Runnable delivery) {}
 
@@ -39,6 +40,7 @@ final class SlowLinkHandler extends ChannelDuplexHandler {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (inbound.isBypassed()) {
+      hasForwardedRead = true;
       context.fireChannelRead(message);
     } else {
       inbound.addEvent(
@@ -46,6 +48,15 @@ final class SlowLinkHandler extends ChannelDuplexHandler {
           countBytes(message),
           () -> context.fireChannelRead(message).fireChannelReadComplete());
     }
+  }
+
+  /** A round of reads without bytes would look like a part of a TLS record. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (inbound.events.isEmpty() || hasForwardedRead) {
+      context.fireChannelReadComplete();
+    }
+    hasForwardedRead = false;
   }
 
   @Override
