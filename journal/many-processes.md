@@ -134,3 +134,34 @@ times what it could store, after a pause of all nodes that filled the sockets.
 
 With 16-byte and 1 KB payloads, at most 60 MiB then survived a full collection. With 1 MiB payloads and 100 point reads a second, a 96 MiB heap still ran out.
 Without the point reads, or with 256 MiB, it did not, but nodes reached 290 to 430 MiB and stored under a quarter of the 400 appends/s offered. [memory-limits.md](memory-limits.md) has the causes and the fix.
+
+## Details behind docs/cli.md (1.2.0)
+
+### Local cluster
+
+The default directory is `$XDG_STATE_HOME/chainlog/cluster`, or `~/.local/state/chainlog/cluster`.
+Each process has a subdirectory with `chainlog.properties`, `output.log` and `data/`, and three
+consecutive ports, the controllers first. One [Kafka](../docs/kafka.md) port for each node follows them. Without `--base-port` a free range below the kernel's
+ephemeral ports is chosen and kept.
+
+On an existing directory, `cluster start` resumes the data and starts only the processes that do not
+run. `--nodes` may grow, and a cluster without gateways may gain them; the other counts and the ports are fixed. A node that was removed with
+`node remove` rejoins as a new one once its `data/` is deleted, and exits until then. With `--secure`,
+commands that find the cluster by its directory use TLS and issue their own credential from `DIR/authority`.
+
+#### Many nodes on one machine
+
+A local cluster can have hundreds of nodes, for tests of placement and failover at full size:
+
+```sh
+bin/chainlog cluster start --dir /tmp/chainlog-300 --nodes 300 --controllers 5 --logs 64
+```
+
+With more than 8 nodes and more nodes than processors, the launcher trades latency for CPU and memory.
+
+| Setting | Effect |
+| --- | --- |
+| `oversubscribed=true` | An event loop that waits for a processor iterates less often. Threads use `SCHED_BATCH`, and files are not zero-filled ahead of writes. |
+| `failure-timeout=200ms` | A crash is still detected at once. |
+| Heap | At most 96 MiB, or 256 MiB with up to 64 nodes. The append queues and the batch cache shrink with it. |
+| Compiler | No optimizing compiler and no warm-up, so appends take seconds when the first load arrives. |
