@@ -261,3 +261,51 @@ The command then halted the controllers, which waited for that node, as document
 The check therefore starts only after such a command. Dropping the commands of ended processes instead was tried, and seed 16102984 then failed on one of a running leader, 2.8 s late.
 The server has no such delay, because Ratis appends a command on the submitting thread. Ignoring the flag once its leadership has started
 was tried and undone too: it removed a random draw, after which 3 repetitions of `SlowLinkScenarioTest` failed; see [slow-uplink](bugs/slow-uplink.md).
+
+## Details behind docs/simulator.md (1.2.0)
+
+### What runs
+
+| Production code | Simulated |
+| --- | --- |
+| `NodeCore`: replication, reads, copies, failure detection | Connections, with messages as objects |
+| `SharedFileStore` with its recovery, at sizes of a few KiB | The directory, in memory, and the disk threads |
+| `ControllerCore` | The consensus log: elections, stale leaders, late commands, snapshots |
+| `LogUploader` and `ArchiveReader`, in every eighth seed. Each trimmed entry must be intact in the store, and no node may refuse it or its retry. | An object store that fails and damages data; archivers that are killed, paused and doubled |
+| `GatewayCore`, in about every seventh seed. Its answers pass the same invariants as a node's. | One to three gateways that crash, pause, stop and are cut off |
+| `ClientCore` | Applications, and a client that sends arbitrary requests to any node |
+
+Raft, Netty, the codecs, TLS, real files and thread interleavings are not covered, nor are queue limits
+of megabytes. Their own modules and the runs on real processes test those.
+
+Liveness connections and the `Stopping` notice are not simulated either. The former only report a closed peer connection,
+which the simulator injects at any time, also between live nodes. The latter only makes a client open a connection early.
+
+#### One run
+
+1. The seed chooses 2 to 6 nodes, 3 or 5 controllers, 1 to 3 logs on chains of 2 to 4, the latencies,
+   each process's clock rate and storage sizes, and a subset of the kinds in `FaultKind`. About a quarter of the clusters have three [sites](../docs/sites.md).
+2. Faults overlap for 1 to 8 s under load. Some follow a new epoch within milliseconds. `DamageBudget`
+   keeps the loss of synced data within the fault model.
+3. Faults end. Every chain must become fully replicated, every client must finish, and every member's replica
+   must equal the reference log. The operator runs only a command that status or a refusal names.
+4. In some runs, the controllers restart on an old or empty log under load, and the operator adopts the nodes' state.
+   In others, nothing tells them that their log is old, or only a minority that is down knows it. After a restart with dead nodes,
+   every log without a dead member or standby must acknowledge within 20 s, and the others after one `log resume` (`ControllerRestartCheck`).
+5. In some runs, one member gets a `PermanentFault` and another node an `IntermittentFault`, or a whole site gets a `SiteFault`. Every log must acknowledge again
+   within 20 s, and no chain that could be repaired may hold uncommitted entries for 2 s without a commit or a new epoch.
+6. In some other runs, the topic gets a chain length of 1 to 4 during further faults, in place or by being deleted and created
+   again. No disk loses synced data while a chain may have one member.
+
+Every seventh seed starts at cluster version 3 and finalizes the upgrade at a random time. Nothing of version 4 may be sent or stored before that.
+
+Throughout, no log may cycle through the same configurations or planned epochs.
+
+#### Costs
+
+Under a `CostModel`, a node's core thread, client loop and handshake thread share its cores, and pay for each handshake, socket call,
+task and entry. Clients, controllers and disk threads cost nothing. Each direction of a machine's link can have a bandwidth,
+which its connections share. A tenth of the seeds have costs.
+
+`Fleet` drives hundreds of devices in an open loop, and reports the goodput, backlog, resends, connections and epochs of each period.
+`SaturationScenarioTest` uses it for overload and reconnect storms. The model shows feedback loops; it predicts no real rate.
