@@ -281,3 +281,18 @@ Not covered: power loss, file systems other than tmpfs, directories of 1.0.0, an
 - If no node has a cluster id or a catalog, an empty node must join the empty controllers first, because only it can relay the adoption.
 - A client with random ids that 1.0.0 has trimmed stays expired after the upgrade, and needs a new client id.
 - The [mixtures with a restored copy](identity.md#not-solved) that go unnoticed.
+
+## Details behind docs/guarantees.md (1.2.0)
+
+### Fault model
+
+| Assumption | Needed by | If it is false |
+| --- | --- | --- |
+| One member of the chain that committed an entry keeps it, or a node to which the controllers moved that member's copy. | P1 | Status names the offsets. Only `chainlog log accept-data-loss` gives them up, and every other entry stays. |
+| One of the disks that are left of a chain has all its synced writes. If only one is left and it has restarted, the log waits for an operator to say so. That includes a [sole member](../docs/membership.md#sole-members) that was not shut down. | P1 to P4 | No disk has the later entries, so those after the commit offset that the controllers last recorded can be lost unnoticed. |
+| A node that is declared lost or removed does not run, and a lost node's disk is not intact. Both commands refuse a node that answers, except to give up its earlier directories. | P1, P3 | A restarted member is trusted although another knows more. A chain that runs behind a partition still serves a range that was given up. |
+| Most nodes in an adoption are originals, and no controller directory of a restored copy replaces an original at its address. | P1 | The copy's history can win. See [copies and backups](../docs/controllers.md#copies-and-backups). |
+| Most controllers are not resumed from a snapshot of their memory. After a loss or restore of the controllers, most nodes keep their catalogs, or all are started before the adoption. Nobody creates a topic on empty controllers. | P1 to P4 | The controllers cannot know of the later chains, whose offsets can be assigned again. |
+| If the controllers start from a snapshot without `controller restore` while a node is down, then most nodes run with their latest catalogs, and nobody runs `log resume`. | P1 to P4 | The running disks equal those after a power loss, so a log can resume from an earlier chain and assign offsets again. The later entries remain only on the nodes that are down. |
+| A restore of a whole cluster has `--from-backup` and the cluster time is right, before it and in it. | P3 | Offsets of the history that the restore gives up can be assigned again. |
+| An upgrade from 1.1.0 has been [finalized](../docs/operations.md#rolling-restart-and-upgrade). | P3, and the wait for one restarted disk | As in 1.1.0, an accepted loss, an adoption and a re-created topic assign offsets again, and one restarted disk resumes a log. |

@@ -309,3 +309,48 @@ which its connections share. A tenth of the seeds have costs.
 
 `Fleet` drives hundreds of devices in an open loop, and reports the goodput, backlog, resends, connections and epochs of each period.
 `SaturationScenarioTest` uses it for overload and reconnect storms. The model shows feedback loops; it predicts no real rate.
+
+## Details behind docs/guarantees.md (1.2.0)
+
+### P1: an acknowledged append keeps its offset
+
+`AcknowledgedEntryPersists` compares each acknowledgement with the entry at its offset, and each
+later commit of any replica with the acknowledged entries. At the end of a run, every member's whole
+replica is read from its store and compared byte for byte. `LastCopyIsKept` scans the disks whenever a node deletes or
+shortens a file, and requires another intact copy of every committed entry in it that was not trimmed.
+
+### P2: a request occupies at most one offset
+
+`RequestOccupiesOneOffset` checks each entry as it commits, and that both refusals are true.
+
+### P3: one entry at each offset
+
+`ReadersAgreeOnEntries` checks every batch that a node sends to a client and every replica's commit.
+`OffsetIsAssignedOnce` compares each commit with lost entries and deleted topics. A simulated application checks each entry that the client library delivers.
+
+### P4: reads are current and committed
+
+`ReadsAreCurrentAndCommitted` requires each answer to be true at some instant between the request and
+the response. Queries go to all nodes, removed and copying ones included.
+
+### P5: no false acknowledgement
+
+`CommitRequiresQuorum` requires, when an entry first commits, that every member of a long enough chain
+has synced it and that chain's marker, and that it was not sent more than 3 s after the controllers'
+last commit. No refused append may be in the final log.
+
+### P6: one head
+
+`SingleHead` checks this after every step of every node, against paused nodes too, with clocks that
+differ by up to 2%.
+
+### P7: a client's order is kept
+
+`ClientOrderIsKept` checks each entry as it commits against the order in which the application
+submitted it to the client library, with and without append timeouts. `SubmissionOrderTest` covers several threads.
+
+### P8: an old or empty disk catches up first
+
+`ReturningNodeCatchesUp` checks who answers, that an acting head lacks no committed entry, and that no
+epoch is published in two versions. The simulator models consensus and does not run Raft, so the
+controllers' part is tested on real Raft replicas, in `StartupFilterTest` and `LostDiskTest`.
