@@ -89,3 +89,50 @@ A probe beside the deletion of 1.5 GB never waited 13 ms, so the freeing of bloc
 
 At most 64 idle files are open. Memory grows by one segment for each log in each data file.
 Logs that are appended to together are interleaved on disk, so one of many is replayed with small reads.
+
+## Details behind docs/sizing.md (1.2.0)
+
+### Logs of 2 TB
+
+The extrapolation holds the file count constant, which is what memory and restart time depend on. A restart also replays
+the last data file: with 256 MiB files it took 0.5 to 2.2 s.
+
+A new id out of order reads about one page of each run of the client index. On that machine, with 300 million entries in three runs that
+were evicted from the page cache every 50 ms, the store decided 11,000 to 15,000 such ids a second, and about 100,000 once they were cached.
+On three 4-core machines with 5 to 13 runs and unfinished merges, it decided 2,600 to 4,000.
+
+#### Failover and joins
+
+`testing/bench/measure-aged-log PERCENTAGE --terms N --hints N` gives a local chain the offsets, files, segments and clients of a production log. Only
+20 entries a segment exist, with empty payloads. It appends 6,000 entries of 1 KB a second, and kills the head three times; no node is a standby.
+Each range covers two 8-core virtual machines, at commit `fba94539`. A third, on a busy host, was up to seven times slower, also with a new log.
+
+| Share of 2 billion entries and 8,000 files | New log | 1% | 10% | 100% | 100% |
+| --- | --- | --- | --- | --- | --- |
+| Head changes; hints | | 100; 20 million | 1,000; 200 million | 10,000; 200 million | 1 million; none |
+| Steady p99, ms | 3.5 to 8.0 | 4.4 to 5.2 | 5.4 to 7.7 | 6.9 to 8.4 | 4.5 to 5.2 |
+| Worst append at the head's crash, ms | 36 to 176 | 48 to 143 | 30 to 315 | 40 to 212 | 70 to 248 |
+| Time until three members, ms | 166 to 238 | 221 to 256 | 224 to 609 | 258 to 469 | 1,376 to 2,320 |
+
+Epochs with an unchanged head add nothing to the history, unless release 1.0.0 wrote them. The disks were too small for 2 billion hints.
+
+#### Appends during background work
+
+`ProductionSizeBenchmark DIRECTORY PERCENTAGE TERMS HINTS 10`, in the `storage` tests, puts the same state and load on the store alone. Latency ends at the
+store's sync. Each range covers three 4-core virtual machines, with the node's collector options.
+
+| Share of 2 TB; hints | 1%; 20 million | 10%; 200 million | 100%; 500 million |
+| --- | --- | --- | --- |
+| Steady, p99 in ms | 0.8 to 2.4 | 1.0 to 2.1 | 2.3 to 4.2, beside a merge of hints |
+| With retention and a search by time each second | 0.8 to 4.3 | 1.1 to 3.3 | 1.5 to 3.2 |
+| While half of the log is trimmed | 0.8 to 4.0 | 1.0 to 3.6 | 1.1 to 2.2 |
+| While the replica is deleted | 2.5 to 3.9 | 3.1 to 4.4 | 2.2 to 5.3 |
+| While 1 GB is copied without pacing | 8.6 to 11 | 8.6 to 13 | 8.7 to 14 |
+| Rate of that copy in MB/s | 302 to 538 | 322 to 477 | 327 to 479 |
+
+Each phase lasts 10 s and only eight files have their full size, so the table does not show the cost of freeing 2 TB.
+
+#### Controllers
+
+Controllers see no client and no entry. Their load is up to ten polls a second from each busy node and 2.5 from each idle one, all to the leader. Run five:
+[controllers.md](../docs/controllers.md#why-five) says why.
