@@ -45,3 +45,18 @@ One restored test also needed `CommitTrend` to tell a resumed load from the end 
 | The storm | `keepsHeadUntilTheBacklogOfAReconnectStormHasDrained` | 2 handovers | None |
 
 `MachineNoise` ends its distributions at the longest delays that the runs above showed. A longer delay still causes a change, as it should.
+
+## Details behind docs/failure-detection.md (1.2.0)
+
+### The cost of a change
+
+A member stays while waiting for it is expected to cost less than replacing it. The controller estimates that **cost** for each log: eight times the sync time plus the round trip of the
+median other replica, plus as much again for each 10,000 appends/s, and at most 50 ms.
+
+| Besides its severity, a member that is | Must reach |
+| --- | --- |
+| Silent | A delay of the cost |
+| Stalled on its disk | Twice the cost |
+| Slow | A mean delay of a third of what the cost exceeds 12 ms by |
+
+A closed connection needs no delay.

@@ -69,3 +69,59 @@ The cause of the slower pause of a head after the correctness fixes (59 to 68 ms
 After the corrections, both short workloads ran once at 1,500 appends/s with all processes on three cores of a loaded machine. Each fault of `failover-short.json` caused one epoch,
 and the paused head cost 239 ms. In `gray-failures-short.json` the stuttering member left after 0.5 s and the head with the narrow link after 0.9 s. The members with 10 ms more on their
 disk or link stayed, at a steady p99 of 30 ms; those two cases have not run on a quiet machine.
+
+## Details behind docs/failure-detection.md (1.2.0)
+
+### Busy or stopped
+
+A node probes its peers twice in each timeout while a shared log is in use, and otherwise every 200 ms. A probe waits behind batches and for the peer's
+main thread. When one is late, the node also sends **echoes**, which have their own connection and thread. Echoes start once the cluster's upgrade is finalized.
+
+A peer's **delay** is the time for which it has answered neither, beyond the link's normal round trip, or the age of its oldest unsynced write.
+A delay that the observer shares is discounted, and so are up to 200 ms while a batch is arriving over a slow link.
+A peer that returns only echoes for 1 s has failed, and so has a link with a round trip of 500 ms.
+
+The **timeout** is twice the delay that the observer, its median peer, or its median peer in the same [site](../docs/sites.md) as the suspect reaches every few seconds, up to 500 ms.
+So a slow member cannot raise its own timeout, and a cluster or a link between sites that is slow as a whole removes nobody. It is 200 ms in a process's first 5 s.
+
+| Severity | Delay | With two observers, it justifies |
+| --- | --- | --- |
+| `LATE` | The timeout | Swapping a silent middle or tail with a standby, unless the head is [busy](../docs/failure-detection.md#slow-members-and-overloaded-heads) |
+| `STALLED` | Two timeouts plus `failure-timeout`, or a closed connection | Any swap, a shorter chain, or another head. A head's disk gets 100 ms, and a head of under 5 s stays while it polls. |
+| `FAILED` | Six timeouts and at least 250 ms, or a closed connection that is confirmed | Any change, also with one observer or in an idle log |
+
+The controller counts as an observer if the member's poll is overdue. It removes the member that is implicated with most others. Of the two ends of one link,
+it takes the one with more slow transfers, and otherwise not the head.
+
+| Other evidence | Removed |
+| --- | --- |
+| A member restarted, diverged or was declared lost | That member |
+| The head does not poll | The head, after 1.5 s |
+| A middle or tail does not poll | It works on, and leaves with the next epoch or is replaced after 10 s |
+| No commit for 1.2 s, and no batch is arriving | The members with stalled disks, unless all have them; otherwise the first that lacks the entry, and then others in turn |
+
+If a third of the nodes, and at least three, stop polling together, that alone decides nothing for 5 s.
+
+### Backoff
+
+A change has gained nothing if its log needs another one soon. When a log removes or demotes a member twice within 10 s, and each polls again within a second, it backs off for 1 s.
+Each further such change quadruples that, up to 5 minutes, until the log has gone without one for 10 s plus twice the backoff.
+
+During a backoff the log makes no change for slowness or balance, and a member's delay must also reach a sixteenth of the backoff, at most 1 s.
+If two observers agree, the limit is 100 ms, unless a link takes longer for 256 KiB. A member that has crashed or is stopping leaves at once. A new controller leader starts without backoffs.
+
+### Readmission
+
+After a fault a node is on **probation** until it has had no delay for 50 ms. Each relapse within 3 s quadruples that, up to 13 s. Status shows a node on probation after a stall as `BACKOFF`.
+
+| The chain | Admits a learner that is |
+| --- | --- |
+| Has its full length | Neither late nor slow, and not on probation |
+| Is short | Not stalled, nor on probation after a stall |
+| Cannot commit | Not failed |
+
+#### How clients follow a new head
+
+Clients hold a long poll for the route at the followers. A follower that is not the new head answers 50 of them in each millisecond, so the new head
+can work off the resent appends. Readers are answered first, and so are clients that have reported a late append. A subscription leaves a removed
+member for a follower to which it is already connected.

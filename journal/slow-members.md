@@ -69,3 +69,20 @@ model, 6 nodes with 64 logs each paused in turn, 6 s apart. The mean is 10.7 hea
 | The fewest heads, among members that are not in backoff (chosen) | 16 |
 
 After a single crash, the first two gave 14. When the tail becomes head, clients resend the appends that had reached only the middle.
+
+## Details behind docs/failure-detection.md (1.2.0)
+
+### Slow members and overloaded heads
+
+A head is **busy** while requests wait 20 ms in its threads or its admission queue, a commit takes 100 ms, or its log commits clearly more than in the last seconds,
+as after an outage. A busy head hands over for none of the reasons below, unless it commits nothing for 10 s.
+When 200 and a tenth of a node's clients disconnect within a second, it reports nobody as slow or as keeping many clients waiting, until they have caught up or for at most a minute.
+
+| Evidence | Action |
+| --- | --- |
+| Two observers find a member **slow**: three timeouts in half a second, or link or disk delays of three times the median peer's plus half of `failure-timeout` | A head hands over. A middle or tail is swapped with the standby, or after 3 s replaced by a spare. |
+| A link has been the bottleneck of its batches for 3 s | One end is removed, also under a busy head |
+| For 0.5 s, most clients, or at least 8 and 2%, report waits of 500 ms, or of 50 ms while commits fall | The head hands over |
+| A client is late for 0.5 s and the head admits no append, or for 5 s it rejects a credential that most members accept | The head hands over, also during a backoff |
+
+A node that was slow for 3 s, or had to hand over, is `SLOW` for 20 s, and four times as long after each relapse, up to an hour. It is then the last choice for the role that it lost.
