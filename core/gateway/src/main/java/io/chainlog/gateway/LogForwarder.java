@@ -32,7 +32,7 @@ final class LogForwarder {
 
   private final GatewayContext context;
   private final LogChain chain;
-  private final BacklogTimer backlogTimer;
+  private final DrainTimer drainTimer;
   private final Consumer<ClientConnection> handover;
 
   /** Oldest first, which is the order of the repeats. */
@@ -68,7 +68,7 @@ final class LogForwarder {
       Consumer<ClientConnection> handover) {
     this.handover = handover;
     this.context = context;
-    this.backlogTimer = new BacklogTimer(context, logId);
+    this.drainTimer = new DrainTimer(context, logId);
     this.chain =
         new LogChain(
             nodes,
@@ -84,8 +84,8 @@ final class LogForwarder {
     return chain;
   }
 
-  BacklogTimer getBacklogTimer() {
-    return backlogTimer;
+  DrainTimer getDrainTimer() {
+    return drainTimer;
   }
 
   /** Returns whether an append would be answered about as fast as usual. */
@@ -134,8 +134,7 @@ final class LogForwarder {
     }
     streams.values().forEach(RelayStream::restartAttempt);
     if (routeHead != head) {
-      backlogTimer.startTimer(
-          streams.values().stream().mapToInt(RelayStream::getAppendCount).sum());
+      drainTimer.startTimer(streams.values().stream().mapToInt(RelayStream::getAppendCount).sum());
       unreachableNanos = 0;
       reportedNanos = 0;
     }
@@ -154,7 +153,7 @@ final class LogForwarder {
     unreachableNanos = 0;
     updateStream(stream);
     if (concernsRoute) {
-      backlogTimer.recordRefusal();
+      drainTimer.recordRefusal();
       lastRefusal = response instanceof Response.Refused refusal ? refusal.message() : "";
       startBackoff();
       chain.learnRoute(response);

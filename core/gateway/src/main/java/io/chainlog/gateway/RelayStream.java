@@ -249,7 +249,7 @@ final class RelayStream {
   }
 
   private void releaseAppend(RelayedAppend relayed) {
-    log.getBacklogTimer().recordAnswer(relayed.arrivalNanos);
+    log.getDrainTimer().recordAnswer(relayed.arrivalNanos);
     heldBytes -= relayed.getByteCount();
     context.heldBytes -= relayed.getByteCount();
   }

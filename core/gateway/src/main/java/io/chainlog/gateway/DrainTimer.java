@@ -5,8 +5,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Logs how long a new head took for the appends that waited when its route arrived. */
-final class BacklogTimer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(BacklogTimer.class);
+final class DrainTimer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DrainTimer.class);
 
   private final GatewayContext context;
   private final int logId;
@@ -17,7 +17,7 @@ final class BacklogTimer {
   private long firstAnswerNanos;
   private long maxWaitNanos;
 
-  BacklogTimer(GatewayContext context, int logId) {
+  DrainTimer(GatewayContext context, int logId) {
     this.context = context;
     this.logId = logId;
   }
