@@ -9,6 +9,7 @@ import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.fault.MachineNoise;
 import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.storage.StorageOptions;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -76,6 +77,8 @@ class NoisyMachineScenarioTest extends LoadScenario {
 
   private void startChainWithStandby() {
     cluster = new SimulatedCluster(loop, new ClusterShape(4, 3, 1, 3, 2, 1_000_000, 2_000_000));
+    cluster.setStorageOptions(
+        new StorageOptions(4 << 20, 2_000, 16 << 20, 350_000, 16 << 20, 1 << 20, 512 << 10));
     startCluster();
     warmUp();
     waitUntil("the log has a standby", () -> !getChain().learners().isEmpty());
