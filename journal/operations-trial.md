@@ -75,3 +75,26 @@ Grafana was not available. Each of the dashboard's 28 queries returned data from
 | aarch64 | The tarball's epoll and BoringSSL libraries load on Debian's JDK 17 under qemu-user, and the three Kafka codecs have aarch64 libraries. No node was run there. |
 | `examples/` | Builds outside the checkout, with an empty local Maven repository. |
 | The status page in Chromium | Checked at 1,200 and 390 px, and with a credential over TLS. |
+
+## Details behind docs/security.md (1.2.0)
+
+### Set up a cluster
+
+The first command creates the authority if there is none, and writes a member directory for the names at which clients and
+Prometheus reach the nodes and controllers. Copy it to the nodes and controllers as their security directory. A client needs `ca.crt`
+and its credential, and refuses to send a credential without TLS. A node neither starts with nor reloads a certificate that clients would
+reject for its advertised host. If a head rejects a credential that most members accept, as with outdated `credential.keys`, the Java client
+reports it, and the head [hands over](../docs/failure-detection.md#slow-members-and-overloaded-heads) within about 6 s.
+A running process accepts a member's certificate that is valid by its own clock or by the [cluster time](../docs/controllers.md#cluster-time).
+
+### Renew and revoke
+
+Each process checks its member directory every second and applies changes without a restart. If the new files are
+invalid or unreadable, it logs the reason, keeps the previous ones and retries. Revocations, credential keys and the TLS
+files reload independently of each other. Open connections keep their TLS session. A running process takes no certificate or
+credential key while `ca.crt` lists none of the authorities that it uses, as after `certificate create` with a wrong `--authority`.
+It refuses a certificate that members would reject, and keeps its revocations while their file is empty or absent: to remove them all, leave a `#` comment.
+The Java client reads `ca.crt` for each new connection, and keeps the last valid contents.
+A security file is invalid above 1/16 of the heap or 256 MiB, or above one line for each 64 bytes of that limit.
+A reload of a node's certificate or keys may end its HTTP `follow` streams with the retryable `UNAVAILABLE`.
+[Metrics and alerts](../docs/monitoring.md#alerts) report refused files, and certificates and credentials that are about to expire.
