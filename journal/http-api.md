@@ -48,3 +48,13 @@ Three nodes on 24 cores, data on disk, a reader that discards the bytes, no clas
 | `chainlog read --json`, 500,000 × 1 KB, s | 2.9, 3.6, 3.4 | 2.5 | 2.2, 2.7, 2.9 |
 
 Plain `chainlog read` did not change: 1.2 to 2.3 s, with the JVM's start, for 3 million × 16 B, 500,000 × 1 KB or 400 × 1 MB.
+
+## Details behind docs/http-api.md (1.2.0)
+
+### Limits
+
+| Limit | Value | Beyond it |
+| --- | --- | --- |
+| Partly received bodies | 256 MiB, or 1/8 of a smaller heap and at least 32 MiB | further uploads wait, and one that sends nothing for 3 s gets 503 |
+| Bodies of appends in progress | 3 MiB for each 256 MiB of heap, up to 16 MiB. A log, or a topic for batches without the parameter `log` or `key`, gets half of what is free, or one body. All whose last append took over 2 s share 3/8, and bodies over 128 KiB leave 1/8. | further appends wait, and get 503 after 10 s, or once an earlier one of theirs has had no answer for 2 s; bodies below 1/1,024 of the limit never wait |
+| Unsent responses | as for partly received bodies | reads of over 16 KiB wait, a page gets 503 after 10 s, a large batch gets it at twice the limit, and connections that take nothing for 4 s are closed |
