@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A node's reader, whose tasks run when the test says so. */
 class ArchiveReaderTest extends ArchiveFixture implements ArchiveExecutor {
   private static final ArchiveReference REFERENCE =
-      new ArchiveReference("s3://bucket", "events", 7, 0, 1);
+      new ArchiveReference("s3://bucket", "events", 7, 0, 1, 0);
   private static final int MAX_BYTES = 16 << 20;
 
   private final ManualScheduler scheduler = new ManualScheduler();

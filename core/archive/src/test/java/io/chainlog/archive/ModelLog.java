@@ -43,6 +43,7 @@ final class ModelLog implements ClusterConnection {
   static final LogLocation LOCATION = new LogLocation("events", 7, 0);
 
   final List<RecordBatch> batches = new ArrayList<>();
+  String topicName = LOCATION.topic();
   long historyId = 1;
   long trimOffset;
   long archivedOffset;
@@ -118,8 +119,8 @@ final class ModelLog implements ClusterConnection {
 
   UploadJob createJob() {
     var topic =
-        new TopicDescriptor(LOCATION.topic(), LOCATION.topicId(), List.of(0), 3, 2, 0, 0)
-            .withArchive(new ArchiveSettings("s3://bucket", 1, 0, List.of(0L)));
+        new TopicDescriptor(topicName, LOCATION.topicId(), List.of(0), 3, 2, 0, 0)
+            .withArchive(new ArchiveSettings("s3://bucket", 1, 0, List.of(0L), List.of(), false));
     boolean isConfirmed = reportedHistoryId == historyId;
     return new UploadJob(
         topic,
@@ -154,6 +155,11 @@ final class ModelLog implements ClusterConnection {
         ? CompletableFuture.failedFuture(refusal)
         : CompletableFuture.completedFuture(
             new ReadResult(findEntry(fromOffset).stream().toList(), getEndOffset()));
+  }
+
+  @Override
+  public CompletableFuture<Long> getLatestOffset(LogName log) {
+    return CompletableFuture.completedFuture(getEndOffset());
   }
 
   @Override

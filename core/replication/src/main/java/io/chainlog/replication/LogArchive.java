@@ -9,6 +9,7 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.cluster.archive.ArchiveResult;
 import io.chainlog.cluster.archive.ArchiveSource;
+import io.chainlog.cluster.archive.ArchivedIds;
 import io.chainlog.cluster.archive.EndQuery;
 import io.chainlog.cluster.archive.TimeSearchKey;
 import io.chainlog.protocol.RecordBatch;
@@ -37,6 +38,27 @@ public final class LogArchive {
   /** Returns the offsets that the archive has or will have, which are none without an archive. */
   public List<OffsetRange> listArchiveRanges() {
     return OffsetRanges.createRanges(bounds.getArchiveStartOffset(), Long.MAX_VALUE);
+  }
+
+  /** Like {@link #listArchiveRanges}, with the expired offsets, whose request ids remain. */
+  public List<OffsetRange> listIdRanges() {
+    TopicDescriptor topic = table.findTopicOfLog(log.getLogId());
+    return topic == null || !topic.archive().isEnabled()
+        ? List.of()
+        : OffsetRanges.createRanges(
+            topic.archive().startOffsets().get(topic.logIds().indexOf(log.getLogId())),
+            Long.MAX_VALUE);
+  }
+
+  /** Returns whether the log was restored from its archive, and does not continue it yet. */
+  public boolean isReadOnly() {
+    TopicDescriptor topic = table.findTopicOfLog(log.getLogId());
+    return topic != null && topic.archive().readOnly();
+  }
+
+  public void readRequestIds(
+      OffsetRange range, boolean exact, Consumer<ArchiveResult<ArchivedIds>> callback) {
+    callSource(callback, reference -> source.readRequestIds(reference, range, exact, callback));
   }
 
   public boolean isServed() {
@@ -155,6 +177,7 @@ public final class LogArchive {
             topic.name(),
             topic.topicId(),
             topic.logIds().indexOf(log.getLogId()),
-            chain.repairs().archiveHistoryId()));
+            chain.repairs().archiveHistoryId(),
+            topic.archive().getExpiredOffset(topic.logIds().indexOf(log.getLogId()))));
   }
 }

@@ -3,6 +3,7 @@ package io.chainlog.storage;
 import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.ClientPageRequest;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.archive.ArchivedIds;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -58,6 +59,15 @@ public interface RequestIndex {
 
   /** Returns the committed offsets whose exact ids are unknown. */
   List<OffsetRange> listRangesWithoutIds();
+
+  /** Returns the committed offsets that {@link #hasHighestRequestIds} waits for. */
+  List<OffsetRange> listRangesWithoutHighestIds();
+
+  /**
+   * Adds request ids of this log's committed entries, which include all those of {@code ranges}.
+   * The callback gets false if the store cannot take them now.
+   */
+  void importArchivedIds(ArchivedIds ids, List<OffsetRange> ranges, Consumer<Boolean> callback);
 
   /** Starts to import the exact or the highest ids, or returns null if none are needed now. */
   @Nullable ClientImport startClientImport(boolean exact);

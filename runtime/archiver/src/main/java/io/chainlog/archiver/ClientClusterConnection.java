@@ -34,6 +34,11 @@ final class ClientClusterConnection implements ClusterConnection {
   }
 
   @Override
+  public CompletableFuture<Long> getLatestOffset(LogName log) {
+    return client.getLatestOffset(log);
+  }
+
+  @Override
   public Subscription subscribeToLog(LogName log, long fromOffset, SubscriptionListener listener) {
     return client.subscribe(log, StartPosition.atOffset(fromOffset), listener);
   }

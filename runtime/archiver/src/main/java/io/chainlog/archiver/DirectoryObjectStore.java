@@ -83,6 +83,17 @@ final class DirectoryObjectStore implements ObjectStore {
   }
 
   @Override
+  public void deleteObjects(List<String> keys) {
+    for (String key : keys) {
+      try {
+        Files.deleteIfExists(root.resolve(key));
+      } catch (IOException e) {
+        throw createFailure("delete", key, e);
+      }
+    }
+  }
+
+  @Override
   public byte @Nullable [] readRange(String key, long position, int byteCount) {
     return readFile(key, _ -> position, byteCount);
   }

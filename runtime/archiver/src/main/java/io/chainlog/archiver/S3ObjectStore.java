@@ -89,6 +89,19 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public void deleteObjects(List<String> keys) {
+    keys.parallelStream().forEach(this::deleteObject);
+  }
+
+  private void deleteObject(String key) {
+    try {
+      getClient().deleteObject(delete -> delete.bucket(bucket).key(prefix + key));
+    } catch (SdkException | UncheckedIOException e) {
+      throw createFailure("delete", key, e);
+    }
+  }
+
+  @Override
   public byte @Nullable [] readRange(String key, long position, int byteCount) {
     return readObject(key, "bytes=%d-%d".formatted(position, position + byteCount - 1));
   }

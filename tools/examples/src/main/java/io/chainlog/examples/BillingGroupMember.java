@@ -83,13 +83,15 @@ public final class BillingGroupMember implements ConsumerRebalanceListener {
   private void billRecords(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records)
       throws SQLException {
     var log = new LogName(partition.topic(), partition.partition());
-    var payloads = new TreeMap<Long, byte[]>();
-    records.forEach(
-        record ->
-            payloads.put(record.offset(), Objects.requireNonNullElse(record.value(), new byte[0])));
-    ReadPosition next = ReadPosition.ofOffset(payloads.lastKey() + 1);
+    var events = new TreeMap<Long, BillingLedger.Event>();
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      // A consumer does not see the producer's request id.
+      byte[] payload = Objects.requireNonNullElse(record.value(), new byte[0]);
+      events.put(record.offset(), new BillingLedger.Event(Long.toString(record.offset()), payload));
+    }
+    ReadPosition next = ReadPosition.ofOffset(events.lastKey() + 1);
     if (ledger.chargeEvents(
-        log, Objects.requireNonNull(billedOffsets.get(partition)), payloads, next)) {
+        log, Objects.requireNonNull(billedOffsets.get(partition)), events, next)) {
       billedOffsets.put(partition, next.offset());
       System.out.println("log=" + log + " next_offset=" + next.offset());
     } else {

@@ -22,6 +22,14 @@ import java.util.regex.Pattern;
 final class BillingLedger implements AutoCloseable {
   private static final Pattern EVENT = Pattern.compile("([^,]+),\\s*([0-9]{1,15})\\s*");
 
+  /**
+   * An entry whose payload is {@code PARCEL_ID,CENTS}.
+   *
+   * @param id equal only for a repetition of the same event in the same log
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Event(String id, byte[] payload) {}
+
   private final Connection database;
 
   BillingLedger(Path file) throws SQLException {
@@ -33,6 +41,8 @@ final class BillingLedger implements AutoCloseable {
           PRAGMA journal_mode = WAL;
           PRAGMA synchronous = FULL;
           CREATE TABLE IF NOT EXISTS charges (parcel_id TEXT, cents INTEGER);
+          CREATE TABLE IF NOT EXISTS billed_events (
+            log TEXT, id TEXT, payload BLOB, PRIMARY KEY (log, id, payload)) WITHOUT ROWID;
           CREATE TABLE IF NOT EXISTS invalid_events (log TEXT, log_offset INTEGER, payload BLOB);
           CREATE TABLE IF NOT EXISTS positions (log TEXT PRIMARY KEY, next_offset INTEGER);
           CREATE TABLE IF NOT EXISTS fingerprints (log TEXT PRIMARY KEY, fingerprint INTEGER);
@@ -62,11 +72,9 @@ final class BillingLedger implements AutoCloseable {
    * Charges the events from {@code offset} to {@code next}. It charges none, and returns false, if
    * another process has moved the position from {@code offset}.
    *
-   * @param payloads {@code PARCEL_ID,CENTS} by offset. Offsets jump after an accepted data loss and
-   *     in a re-created topic.
+   * @param events by offset. Offsets jump after an accepted data loss and in a re-created topic.
    */
-  boolean chargeEvents(
-      LogName log, long offset, SortedMap<Long, byte[]> payloads, ReadPosition next)
+  boolean chargeEvents(LogName log, long offset, SortedMap<Long, Event> events, ReadPosition next)
       throws SQLException {
     int updatedRowCount =
         executeUpdate(
@@ -79,8 +87,17 @@ final class BillingLedger implements AutoCloseable {
       return false;
     }
     executeUpdate("REPLACE INTO fingerprints VALUES (?, ?)", log.toString(), next.fingerprint());
-    for (Map.Entry<Long, byte[]> entry : payloads.entrySet()) {
-      byte[] payload = entry.getValue();
+    for (Map.Entry<Long, Event> entry : events.entrySet()) {
+      byte[] payload = entry.getValue().payload();
+      // A restore can lose a billed event, which its sender's retry then appends at another offset.
+      if (executeUpdate(
+              "INSERT OR IGNORE INTO billed_events VALUES (?, ?, ?)",
+              log.toString(),
+              entry.getValue().id(),
+              payload)
+          == 0) {
+        continue;
+      }
       Matcher event = EVENT.matcher(new String(payload, StandardCharsets.UTF_8));
       if (event.matches()) {
         executeUpdate(

@@ -129,9 +129,12 @@ public final class BillingReader {
         subscription.resumeDelivery();
       }
       ReadPosition next = entries.get(entries.size() - 1).getNextPosition();
-      var payloads = new TreeMap<Long, byte[]>();
-      entries.forEach(entry -> payloads.put(entry.getOffset(), entry.getPayload()));
-      if (!ledger.chargeEvents(log, billedOffset, payloads, next)) {
+      var events = new TreeMap<Long, BillingLedger.Event>();
+      for (LogEntry entry : entries) {
+        String id = entry.getClientId() + "/" + entry.getRequestId();
+        events.put(entry.getOffset(), new BillingLedger.Event(id, entry.getPayload()));
+      }
+      if (!ledger.chargeEvents(log, billedOffset, events, next)) {
         throw new SQLException("another process bills log=" + log);
       }
       billedOffset = next.offset();

@@ -52,7 +52,7 @@ record ClusterLayout(
     checkControllerCount(controllerCount);
     checkSites(sites, nodeCount);
     checkRange("gateways", gateways.count(), 0, MAX_GATEWAY_COUNT);
-    checkRange("logs", logCount, 1, MAX_LOG_COUNT);
+    checkRange("logs", logCount, 0, MAX_LOG_COUNT);
     checkRange("chain-length", chainLength, 1, nodeCount);
     checkRange(
         "base-port",

@@ -56,6 +56,9 @@ final class ClusterWaiter {
           if (upCount < layout.nodeCount()) {
             return Optional.of("%d of %d nodes are up".formatted(upCount, layout.nodeCount()));
           }
+          if (layout.logCount() == 0) {
+            return Optional.empty();
+          }
           int chainLength = layout.chainLength();
           admin.sendRequest(
               new AdminRequest.CreateTopic(

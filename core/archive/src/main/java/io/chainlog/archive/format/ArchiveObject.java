@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.protocol.RecordBatch;
@@ -132,6 +133,15 @@ public final class ArchiveObject {
       }
     }
     return null;
+  }
+
+  /** Adds the request ids of the entries in {@code ranges}, without reading a block. */
+  public void collectRequestIds(List<OffsetRange> ranges, RequestIdSet ids) {
+    List<ObjectSection> pages =
+        footer.requestIdPages().stream().map(ObjectFooter.RequestIdPage::section).toList();
+    for (List<ObjectSection> run : splitIntoRuns(pages, Function.identity())) {
+      readSections(run).forEach(page -> RequestIdRun.collectIds(page, ranges, ids));
+    }
   }
 
   /** Splits ascending {@code blocks} into runs for {@link #readBlocks}. */

@@ -13,7 +13,8 @@ import java.util.stream.Stream;
  * The index of an object. It has the digests of all sections and of the previous object's footer,
  * so its own digest identifies the log up to the object's end.
  *
- * @param trimOffset the log's at the upload. A checkpoint log has no current value below it.
+ * @param trimOffset the log's at the upload. Up to this object's end, a checkpoint log has no
+ *     current value below it, or else it is {@link #UNKNOWN_TRIM_OFFSET}.
  * @param lastFingerprint that of the last entry, or {@link EntryFingerprints#UNKNOWN} after a gap
  * @param blocks consecutive, and at least one
  * @param epochs the first offset of each epoch that has entries in this object
@@ -151,7 +152,7 @@ public record ObjectFooter(
     return ByteBuffer.wrap(clientId);
   }
 
-  private static <T> List<T> decodeList(ByteBuffer input, Supplier<T> decoder) {
+  static <T> List<T> decodeList(ByteBuffer input, Supplier<T> decoder) {
     var elements = new ArrayList<T>();
     for (int count = input.getInt(); count > 0; count--) {
       elements.add(decoder.get());

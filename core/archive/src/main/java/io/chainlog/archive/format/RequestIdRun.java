@@ -2,6 +2,8 @@ package io.chainlog.archive.format;
 
 import static java.util.Objects.requireNonNull;
 
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.EntryFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -108,6 +110,22 @@ final class RequestIdRun {
       output.putLong(row.requestId() - previous.requestId());
       output.putLong(row.offset() - previous.offset());
       previous = row;
+    }
+  }
+
+  /** Adds the ids of {@code page} whose offsets are in {@code ranges}. */
+  static void collectIds(byte[] page, List<OffsetRange> ranges, RequestIdSet ids) {
+    for (ByteBuffer input = ByteBuffer.wrap(page); input.hasRemaining(); ) {
+      ByteBuffer clientId = ObjectFooter.decodeClientId(input);
+      long requestId = 0;
+      long offset = 0;
+      for (int count = input.getInt(); count > 0; count--) {
+        requestId += input.getLong();
+        offset += input.getLong();
+        if (OffsetRanges.findRange(ranges, offset) != null) {
+          ids.addId(clientId, requestId);
+        }
+      }
     }
   }
 }

@@ -61,6 +61,10 @@ public record StoredTopic(
     }
   }
 
+  public TopicDescriptor decodeSettings() {
+    return AdminJson.decodeTopic(settings.toString());
+  }
+
   public LogLocation locateLog(int logIndex) {
     return new LogLocation(name, topicId, logIndex);
   }

@@ -96,7 +96,7 @@ public final class ArchiveEnds {
   /** No epoch is issued in two histories, so one entry identifies all before it. */
   private static boolean agreesWithReplica(ArchivedLog log, EndQuery query) {
     long offset = query.committedEntryOffset();
-    if (log.getStartOffset() > Math.max(query.commitOffset(), query.startOffset())
+    if (log.getHistory().startOffset() > Math.max(query.commitOffset(), query.startOffset())
         || log.findLostRange(offset - 1) != null) {
       return false;
     }
@@ -116,8 +116,7 @@ public final class ArchiveEnds {
   }
 
   /** An archiver may have been killed before it could notice that its last object is damaged. */
-  private static @Nullable ArchiveEnd findIntactEnd(
-      ArchivedLog log, List<OffsetRange> hiddenRanges) {
+  static @Nullable ArchiveEnd findIntactEnd(ArchivedLog log, List<OffsetRange> hiddenRanges) {
     List<OffsetRange> skippedRanges = hiddenRanges;
     for (ObjectName name = log.findName(Long.MAX_VALUE);
         name != null;

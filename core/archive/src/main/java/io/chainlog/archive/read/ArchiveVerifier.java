@@ -40,7 +40,9 @@ public final class ArchiveVerifier {
     long endOffset = startOffset;
     // Null after an object whose end is unknown.
     ChainEnd previous =
-        startOffset == log.getStartOffset() ? new ChainEnd(startOffset, Digests.NONE) : null;
+        startOffset == log.getHistory().startOffset()
+            ? new ChainEnd(startOffset, Digests.NONE)
+            : null;
     while (objects.hasNext()) {
       ChainEnd expected = previous;
       previous = null;

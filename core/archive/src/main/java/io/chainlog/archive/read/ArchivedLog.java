@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.chainlog.archive.format.ArchiveObject;
 import io.chainlog.archive.format.ChainEnd;
 import io.chainlog.archive.format.EntryBlock;
+import io.chainlog.archive.format.ExpiryMarkers;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.format.ObjectFooter;
 import io.chainlog.archive.format.ObjectName;
@@ -33,6 +34,9 @@ public final class ArchivedLog {
   /** Null until it is needed. */
   private @Nullable ArchivedLog parent;
 
+  /** Negative until it is needed. */
+  private volatile long expiredOffset = -1;
+
   public ArchivedLog(ObjectStore store, LogLocation location, StoredHistory history) {
     this.store = store;
     this.location = location;
@@ -55,8 +59,18 @@ public final class ArchivedLog {
     return history;
   }
 
+  /** Returns the first offset whose entry has not expired. */
   public long getStartOffset() {
-    return history.startOffset();
+    if (expiredOffset < 0) {
+      expiredOffset = ExpiryMarkers.readExpiredOffset(store, location);
+    }
+    return Math.max(history.startOffset(), expiredOffset);
+  }
+
+  /** Applies an expiry that the controllers have committed, and whose marker may not exist yet. */
+  public ArchivedLog raiseStartOffset(long offset) {
+    expiredOffset = Math.max(getStartOffset(), offset);
+    return this;
   }
 
   /** Returns the range around {@code offset} whose entries must not be served, if there is one. */
@@ -246,7 +260,7 @@ public final class ArchivedLog {
     return owner;
   }
 
-  private synchronized ArchivedLog getParent() {
+  synchronized ArchivedLog getParent() {
     if (parent == null) {
       parent = openHistory(store, location, history.parentId());
     }

@@ -28,6 +28,26 @@ public final class HistorySelector {
    */
   public static ArchivedLog selectHistory(
       ObjectStore store, LogLocation location, Set<Long> chosenIds) {
+    List<ArchivedLog> histories = listHistories(store, location, chosenIds);
+    ArchivedLog newest = histories.getLast();
+    for (ArchivedLog other : histories.subList(0, histories.size() - 1)) {
+      if (!containsLastEntry(newest, other)) {
+        throw new IllegalArgumentException(
+            "log %s has conflicting histories, after a restore or from a copy of the cluster: %s and %s; select one with --history"
+                .formatted(location, formatHistory(other), formatHistory(newest)));
+      }
+    }
+    return newest;
+  }
+
+  /** Returns the newest history, whatever entries the others have. */
+  public static ArchivedLog selectNewestHistory(ObjectStore store, LogLocation location) {
+    return listHistories(store, location, Set.of()).getLast();
+  }
+
+  /** Returns at least one, and the newest last. */
+  private static List<ArchivedLog> listHistories(
+      ObjectStore store, LogLocation location, Set<Long> chosenIds) {
     List<Long> historyIds = location.listHistoryIds(store);
     List<ArchivedLog> histories =
         historyIds.stream()
@@ -46,15 +66,7 @@ public final class HistorySelector {
           "log %s has the histories %s, and none of them is selected"
               .formatted(location, historyIds));
     }
-    ArchivedLog newest = histories.getLast();
-    for (ArchivedLog other : histories.subList(0, histories.size() - 1)) {
-      if (!containsLastEntry(newest, other)) {
-        throw new IllegalArgumentException(
-            "log %s has conflicting histories, after a restore or from a copy of the cluster: %s and %s; select one with --history"
-                .formatted(location, formatHistory(other), formatHistory(newest)));
-      }
-    }
-    return newest;
+    return histories;
   }
 
   /** A killed archiver can leave a directory without any object. */

@@ -10,7 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** Runs a few tasks ahead, and returns their results or throws their failures in order. */
-final class OrderedPrefetcher<T> implements Iterator<T> {
+public final class OrderedPrefetcher<T> implements Iterator<T> {
   private final Iterator<Supplier<T>> tasks;
   private final Executor executor;
   private final int maxPendingCount;
@@ -21,7 +21,7 @@ final class OrderedPrefetcher<T> implements Iterator<T> {
 
   private boolean hasSourceFailed;
 
-  OrderedPrefetcher(Iterator<Supplier<T>> tasks, Executor executor, int maxPendingCount) {
+  public OrderedPrefetcher(Iterator<Supplier<T>> tasks, Executor executor, int maxPendingCount) {
     this.tasks = tasks;
     this.executor = executor;
     this.maxPendingCount = maxPendingCount;

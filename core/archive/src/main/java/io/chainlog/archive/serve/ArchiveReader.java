@@ -2,9 +2,11 @@ package io.chainlog.archive.serve;
 
 import io.chainlog.archive.format.ArchiveObject;
 import io.chainlog.archive.format.EntryBlock;
+import io.chainlog.archive.format.ExpiryMarkers;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.read.ArchiveEnds;
 import io.chainlog.archive.read.ArchivedLog;
+import io.chainlog.archive.read.ArchivedRequestIds;
 import io.chainlog.archive.read.HistorySelector;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
@@ -15,6 +17,7 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.cluster.archive.ArchiveResult;
 import io.chainlog.cluster.archive.ArchiveSource;
+import io.chainlog.cluster.archive.ArchivedIds;
 import io.chainlog.cluster.archive.EndQuery;
 import io.chainlog.cluster.archive.TimeSearchKey;
 import io.chainlog.protocol.RecordBatch;
@@ -48,6 +51,8 @@ public final class ArchiveReader implements ArchiveSource {
 
   private record Position(ArchiveReference log, long offset) {}
 
+  private record IdRead(ArchiveReference log, OffsetRange range, boolean exact) {}
+
   private record EndSearch(ArchiveReference log, EndQuery query) {}
 
   private record Search(ArchiveReference log, OffsetRange range, @Nullable TimeSearchKey time) {}
@@ -57,6 +62,7 @@ public final class ArchiveReader implements ArchiveSource {
   private final ResultCache<Search, Long> offsetSearches;
   private final ResultCache<Search, List<LogPosition>> epochSearches;
   private final ResultCache<EndSearch, ArchiveEnd> endSearches;
+  private final ResultCache<IdRead, ArchivedIds> idReads;
   private final RequestSearch requestSearch;
   private final long maxPrefetchBytes;
 
@@ -74,6 +80,9 @@ public final class ArchiveReader implements ArchiveSource {
     epochSearches =
         ResultCache.createSearchCache(
             executor, scheduler, MAX_RUNNING_SEARCH_COUNT, MAX_SEARCH_RESULT_COUNT);
+    idReads =
+        ResultCache.createSearchCache(
+            executor, scheduler, MAX_RUNNING_SEARCH_COUNT, 2 * MAX_RUNNING_SEARCH_COUNT);
     requestSearch = new RequestSearch(executor, scheduler, this::findLogOpener);
     endSearches =
         ResultCache.createSearchCache(
@@ -158,6 +167,29 @@ public final class ArchiveReader implements ArchiveSource {
             1,
             store -> ArchiveEnds.findContinuation(store, location, log.historyId(), query)),
         callback);
+  }
+
+  @Override
+  public void readRequestIds(
+      ArchiveReference log,
+      OffsetRange range,
+      boolean exact,
+      Consumer<ArchiveResult<ArchivedIds>> callback) {
+    var key = new IdRead(log, range, exact);
+    idReads.requestResult(
+        new ResultCache.Task<>(
+            key,
+            log.url(),
+            1,
+            findLogOpener(log)
+                .andThen(archive -> ArchivedRequestIds.readIds(archive, range, exact))),
+        result -> {
+          // A result has megabytes, and only one reader.
+          if (result instanceof ArchiveResult.Success) {
+            idReads.removeResult(key);
+          }
+          callback.accept(result);
+        });
   }
 
   private void readRun(
@@ -252,11 +284,14 @@ public final class ArchiveReader implements ArchiveSource {
         new Position(log, offset),
         log.url(),
         OBJECT_BYTES,
-        findLogOpener(log)
-            .andThen(
-                archive ->
-                    LinkedObject.linkObject(
-                        log, archive, known != null ? known : archive.getObject(offset))));
+        detectExpiry(
+            log,
+            offset,
+            findLogOpener(log)
+                .andThen(
+                    archive ->
+                        LinkedObject.linkObject(
+                            log, archive, known != null ? known : archive.getObject(offset)))));
   }
 
   private static ResultCache.Task<Position, List<RecordBatch>> createRunTask(
@@ -266,13 +301,45 @@ public final class ArchiveReader implements ArchiveSource {
         object.reference().url(),
         // The minimum bounds the number of results.
         Math.max(OBJECT_BYTES, run.stream().mapToLong(block -> block.section().rawBytes()).sum()),
-        _ -> object.object().readBlocks(run).stream().flatMap(List::stream).toList());
+        detectExpiry(
+            object.reference(),
+            run.getFirst().firstOffset(),
+            _ -> object.object().readBlocks(run).stream().flatMap(List::stream).toList()));
   }
 
   private <V> ResultCache.Task<Search, V> createSearchTask(
       Search search, Function<ArchivedLog, V> function) {
     return new ResultCache.Task<>(
-        search, search.log().url(), 1, findLogOpener(search.log()).andThen(function));
+        search,
+        search.log().url(),
+        1,
+        detectExpiry(
+            search.log(),
+            search.range().fromOffset(),
+            findLogOpener(search.log()).andThen(function)));
+  }
+
+  /**
+   * The chain table may show an expiry only after its deletions. The retry then finds the new
+   * start.
+   */
+  private static <V> Function<ObjectStore, V> detectExpiry(
+      ArchiveReference log, long offset, Function<ObjectStore, V> task) {
+    return store -> {
+      try {
+        return task.apply(store);
+      } catch (ArchiveIntegrityException e) {
+        var location = new LogLocation(log.topic(), log.topicId(), log.logIndex());
+        long expiredOffset = ExpiryMarkers.readExpiredOffset(store, location);
+        if (offset >= expiredOffset) {
+          throw e;
+        }
+        throw new ObjectStoreException(
+            "log %s has expired below offset=%d; if the chain table does not follow, repeat chainlog archive expire"
+                .formatted(location, expiredOffset),
+            e);
+      }
+    };
   }
 
   /** Returns a function for a task. It reads the history unless a cached object has it. */
@@ -284,9 +351,10 @@ public final class ArchiveReader implements ArchiveSource {
     var location = new LogLocation(log.topic(), log.topicId(), log.logIndex());
 
     return store ->
-        log.historyId() == 0
-            ? selectHistory(store, location)
-            : ArchivedLog.openHistory(store, location, log.historyId());
+        (log.historyId() == 0
+                ? selectHistory(store, location)
+                : ArchivedLog.openHistory(store, location, log.historyId()))
+            .raiseStartOffset(log.expiredOffset());
   }
 
   /**

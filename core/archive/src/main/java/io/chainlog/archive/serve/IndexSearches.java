@@ -69,7 +69,9 @@ final class IndexSearches {
   /** See {@link ArchiveSource#listEpochs}. */
   static List<LogPosition> listEpochs(ArchivedLog log, OffsetRange range) {
     var offsetsByEpoch = new TreeMap<Long, Long>();
-    collectEpochs(log, range, 0, Long.MAX_VALUE, offsetsByEpoch);
+    var unexpired =
+        new OffsetRange(Math.max(range.fromOffset(), log.getStartOffset()), range.toOffset());
+    collectEpochs(log, unexpired, 0, Long.MAX_VALUE, offsetsByEpoch);
     var epochsByOffset = new TreeMap<Long, LogPosition>();
     offsetsByEpoch.forEach(
         (epoch, offset) -> {

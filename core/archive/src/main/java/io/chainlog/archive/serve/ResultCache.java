@@ -144,6 +144,11 @@ final class ResultCache<K, V> {
     return true;
   }
 
+  void removeResult(K key) {
+    Entry entry = completed.remove(key);
+    usedBytes -= entry == null ? 0 : entry.task.byteCount();
+  }
+
   private @Nullable Entry findEntry(K key) {
     Entry entry = completed.get(key);
     if (entry != null

@@ -64,6 +64,11 @@ public final class MemoryObjectStore implements ObjectStore {
         .toList();
   }
 
+  @Override
+  public synchronized void deleteObjects(List<String> keys) {
+    keys.forEach(objects::remove);
+  }
+
   /** Removes an object, and returns its content. */
   public synchronized byte[] deleteObject(String key) {
     return requireNonNull(objects.remove(key), key);

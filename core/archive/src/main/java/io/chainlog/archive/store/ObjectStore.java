@@ -20,6 +20,9 @@ public interface ObjectStore {
    */
   boolean createObject(String key, List<byte[]> parts);
 
+  /** Deletes objects, and ignores absent ones. Only an expiry calls it. */
+  void deleteObjects(List<String> keys);
+
   /** Makes an object survive a power loss, even if its creator was killed. */
   default void syncObject(String key) {}
 

@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 public interface ClusterConnection {
   CompletableFuture<ReadResult> readEntries(LogName log, long fromOffset, int maxEntries);
 
+  CompletableFuture<Long> getLatestOffset(LogName log);
+
   Subscription subscribeToLog(LogName log, long fromOffset, SubscriptionListener listener);
 
   CompletableFuture<AdminResponse> sendAdminRequest(AdminRequest request);

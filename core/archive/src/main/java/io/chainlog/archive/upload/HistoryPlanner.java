@@ -63,7 +63,7 @@ final class HistoryPlanner {
             new StoredHistory(
                 status.historyId(),
                 job.timeMs(),
-                candidate.archive().getStartOffset(),
+                candidate.archive().getHistory().startOffset(),
                 parent.getEnd().offset(),
                 parent.getName().historyId(),
                 parent.getEnd().digest(),

@@ -8,6 +8,7 @@ import io.chainlog.archive.format.ChainEnd;
 import io.chainlog.archive.format.Digests;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.format.ObjectBuilder;
+import io.chainlog.archive.format.ObjectFooter;
 import io.chainlog.archive.format.StoredHistory;
 import io.chainlog.archive.format.StoredTopic;
 import io.chainlog.archive.read.ArchivedLog;
@@ -19,8 +20,11 @@ import io.chainlog.client.LogName;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ArchivedLogStatus;
+import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.protocol.ErrorCode;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Archives one log up to the commit offset of a status. It keeps nothing between two jobs, so any
@@ -34,6 +38,8 @@ import java.util.List;
  * </ul>
  */
 public final class LogUploader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogUploader.class);
+
   /** The memory that one upload needs, apart from the subscription's buffers. */
   public static final int DEFAULT_OBJECT_BYTES = 16 << 20;
 
@@ -48,6 +54,9 @@ public final class LogUploader {
 
   /** The highest archived offset that the controllers are known to have. */
   private long reportedOffset;
+
+  /** Where this job ends. */
+  private long targetOffset;
 
   public LogUploader(ClusterConnection cluster, ObjectStore store, UploadJob job, int objectBytes) {
     this.cluster = cluster;
@@ -93,18 +102,48 @@ public final class LogUploader {
     }
     ArchivedLog archive = openHistory();
     ChainEnd end = adoptObjects(archive);
+    targetOffset = findTargetOffset();
     try (var stream = new BatchStream(cluster, new LogName(job.topic().name(), status.log()))) {
-      for (int count = 0;
-          count < MAX_OBJECTS_PER_JOB && end.offset() < status.commitOffset();
-          count++) {
+      for (int count = 0; count < MAX_OBJECTS_PER_JOB && end.offset() < targetOffset; count++) {
         if (!uploadObject(stream, end)) {
           // Another archiver is working on this log, or else the next job adopts the object.
           return;
         }
         end = verifyObject(store, archive.getSuccessor(end)).getEnd();
         reportEnd(end);
+        if (IdSummarizer.isDue(end)) {
+          summarizeIds(archive, end);
+        }
       }
     }
+  }
+
+  /** The next summary makes up for this one, so an older bad object must not stop the trims. */
+  private void summarizeIds(ArchivedLog archive, ChainEnd end) {
+    try {
+      IdSummarizer.summarizeIds(archive, end.offset());
+    } catch (ArchiveIntegrityException e) {
+      LOGGER.warn(
+          "Cannot summarize the request ids of log {}: {}", job.getLocation(), e.getMessage());
+    }
+  }
+
+  /**
+   * A restore replays a checkpoint log from an object's trim offset, so the object must have the
+   * copies that the compaction made before that trim. The status may show the trim before them.
+   */
+  private long findTrimOffset(long endOffset) {
+    return ArchiveReference.isServed(job.topic()) || endOffset >= targetOffset
+        ? status.trimOffset()
+        : ObjectFooter.UNKNOWN_TRIM_OFFSET;
+  }
+
+  private long findTargetOffset() {
+    if (ArchiveReference.isServed(job.topic())) {
+      return status.commitOffset();
+    }
+    var log = new LogName(job.topic().name(), status.log());
+    return cluster.awaitResult(cluster.getLatestOffset(log), "the end of log " + log);
   }
 
   private ArchivedLog openHistory() {
@@ -174,9 +213,9 @@ public final class LogUploader {
     var builder = new ObjectBuilder(job.getLocation(), status.historyId(), previous);
     do {
       stream.transferNext(builder);
-    } while (builder.getEndOffset() < status.commitOffset()
+    } while (builder.getEndOffset() < targetOffset
         && (builder.getEndOffset() == previous.offset() || !builder.isFull(objectBytes)));
-    List<byte[]> parts = builder.finishObject(status.trimOffset());
+    List<byte[]> parts = builder.finishObject(findTrimOffset(builder.getEndOffset()));
     confirmHistory();
     return store.createObject(builder.getName().formatKey(), parts);
   }

@@ -29,6 +29,7 @@ public final class UploadSchedule {
   /** Returns the due logs, those with the most lag first. */
   public List<UploadJob> listDueJobs(List<ArchiveStatus> archives) {
     return archives.stream()
+        .filter(archive -> archive.topic().archive().isWritable())
         .flatMap(
             archive ->
                 archive.logs().stream()

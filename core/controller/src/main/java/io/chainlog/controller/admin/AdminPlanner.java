@@ -101,6 +101,13 @@ public final class AdminPlanner {
       case AdminRequest.SetArchive set ->
           new ArchiveOperations(state, random, clusterTimeMs)
               .setArchive(set, getTopic(set.topic()), viewLogs(set.topic()));
+      case AdminRequest.RestoreArchive restore ->
+          new ArchiveRestore(state, placement, random, clusterTimeMs).planRestore(restore);
+      case AdminRequest.ResumeArchive resume ->
+          new ArchiveOperations(state, random, clusterTimeMs).resumeArchives(resume.preview());
+      case AdminRequest.ExpireArchive expire ->
+          ArchiveOperations.expireArchive(
+              expire, getTopic(expire.topic()), viewLogs(expire.topic()));
       case AdminRequest.CheckArchiveHistory check -> planArchiverRequest(check);
       case AdminRequest.ReportArchivedOffset report -> planArchiverRequest(report);
       case AdminRequest.ReportArchiveFailure report -> planArchiverRequest(report);

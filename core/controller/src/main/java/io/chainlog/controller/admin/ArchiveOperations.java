@@ -35,6 +35,9 @@ final class ArchiveOperations {
           "topic '%s' follows the archive of the other topics".formatted(topic.name()));
     }
     String url = parseUrl(request.url());
+    if (isReadOnly(url)) {
+      throw AdminException.rejectState(formatReadOnlyRefusal(url));
+    }
     var changes = new ArrayList<Change>();
     var effects = new ArrayList<>(listEffects(topic, url, request.reverify(), views));
     if (!url.equals(topic.archive().url()) || request.reverify()) {
@@ -50,7 +53,9 @@ final class ArchiveOperations {
     if (checkpoints != null) {
       String previousUrl = checkpoints.archive().url();
       String nextUrl =
-          urls.contains(previousUrl) ? previousUrl : urls.stream().findFirst().orElse("");
+          urls.contains(previousUrl)
+              ? previousUrl
+              : urls.stream().filter(other -> !isReadOnly(other)).findFirst().orElse("");
       if (!nextUrl.equals(previousUrl) || (request.reverify() && nextUrl.equals(url))) {
         changes.add(new Change.PutTopic(withUrl(checkpoints, nextUrl)));
         effects.add(
@@ -62,12 +67,74 @@ final class ArchiveOperations {
     return AdminOutcome.createResult(request.preview(), changes, effects);
   }
 
+  AdminOutcome resumeArchives(boolean preview) {
+    List<TopicDescriptor> topics =
+        state.getTopics().stream().filter(topic -> topic.archive().readOnly()).toList();
+    var changes = new ArrayList<Change>();
+    var effects = new ArrayList<String>();
+    for (TopicDescriptor topic : topics) {
+      changes.add(new Change.PutTopic(topic.withArchive(topic.archive().allowWrites())));
+      effects.add(
+          "Topic %s is archived to %s again.".formatted(topic.name(), topic.archive().url()));
+    }
+    TopicDescriptor checkpoints = state.findTopic(TopicNames.CHECKPOINTS);
+    if (!topics.isEmpty() && checkpoints != null && !checkpoints.archive().isEnabled()) {
+      changes.add(new Change.PutTopic(withUrl(checkpoints, topics.getFirst().archive().url())));
+    }
+    effects.add(
+        topics.isEmpty()
+            ? "No topic has a read-only archive."
+            : "This cluster takes the archive over, so the former one must never run again. Do not do this in a drill.");
+    return AdminOutcome.createResult(preview, changes, effects);
+  }
+
+  static AdminOutcome expireArchive(
+      AdminRequest.ExpireArchive request, TopicDescriptor topic, List<ChainView> views) {
+    ArchiveSettings archive = topic.archive();
+    if (archive.readOnly()) {
+      throw AdminException.rejectState(formatReadOnlyRefusal(archive.url()));
+    } else if (!archive.isEnabled()
+        || archive.archiveId() != request.archiveId()
+        || request.offsets().size() != views.size()) {
+      throw AdminException.rejectState(
+          "the archive of topic '%s' has changed; repeat the command".formatted(topic.name()));
+    }
+    var offsets = new ArrayList<Long>();
+    long entryCount = 0;
+    for (ChainView view : views) {
+      int index = view.log().index();
+      long offset = Math.max(request.offsets().get(index), archive.getExpiredOffset(index));
+      if (offset > Math.max(archive.getEntryStartOffset(index), view.getChain().trimOffset())) {
+        throw AdminException.rejectState(
+            "log %s is trimmed only to offset %d, so it cannot expire up to offset %d"
+                .formatted(view.log().formatName(), view.getChain().trimOffset(), offset));
+      }
+      offsets.add(offset);
+      entryCount += view.countEntries(archive.getEntryStartOffset(index), offset);
+    }
+    return AdminOutcome.createResult(
+        request.preview(),
+        new Change.PutTopic(topic.withArchive(archive.withExpiredOffsets(offsets))),
+        "%d entries of topic %s are deleted from %s for good. Their request ids stay."
+            .formatted(entryCount, topic.name(), archive.url()));
+  }
+
+  private boolean isReadOnly(String url) {
+    return state.getTopics().stream()
+        .anyMatch(topic -> topic.archive().readOnly() && topic.archive().url().equals(url));
+  }
+
+  private static String formatReadOnlyRefusal(String url) {
+    return "this cluster was restored from %s and only reads it; unless this is a drill, run chainlog archive resume"
+        .formatted(url);
+  }
+
   /** Gives the topic {@code checkpoints} its archive, if {@code creation} creates it. */
   AdminOutcome addCheckpointArchive(AdminOutcome creation) {
     String url =
         state.getTopics().stream()
             .map(topic -> topic.archive().url())
-            .filter(other -> !other.isEmpty())
+            .filter(other -> !other.isEmpty() && !isReadOnly(other))
             .findFirst()
             .orElse("");
     return new AdminOutcome(
@@ -107,7 +174,13 @@ final class ArchiveOperations {
     return topic.withArchive(
         url.isEmpty()
             ? ArchiveSettings.NONE
-            : new ArchiveSettings(url, random.getAsLong() >>> 11, clusterTimeMs, startOffsets));
+            : new ArchiveSettings(
+                url,
+                random.getAsLong() >>> 11,
+                clusterTimeMs,
+                startOffsets,
+                url.equals(topic.archive().url()) ? topic.archive().expiredOffsets() : List.of(),
+                /* readOnly= */ false));
   }
 
   private static List<String> listEffects(
@@ -133,7 +206,7 @@ final class ArchiveOperations {
               .mapToLong(
                   view ->
                       view.countEntries(
-                          topic.archive().startOffsets().get(view.log().index()),
+                          topic.archive().getEntryStartOffset(view.log().index()),
                           view.getChain().trimOffset()))
               .sum();
       if (servedCount > 0) {
@@ -148,7 +221,7 @@ final class ArchiveOperations {
     return effects;
   }
 
-  private static String parseUrl(String url) {
+  static String parseUrl(String url) {
     try {
       return url.isEmpty() ? "" : ArchiveUrls.normalizeUrl(url);
     } catch (IllegalArgumentException e) {

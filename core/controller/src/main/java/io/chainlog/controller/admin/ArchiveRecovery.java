@@ -9,6 +9,7 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.OffsetLimit;
 import io.chainlog.controller.retention.ArchiveRules;
@@ -65,6 +66,11 @@ public final class ArchiveRecovery {
             .fenceEpoch(baseEpoch)
             .setReference(view.getChain().members().getFirst(), end.position());
     long lossEpoch = editor.buildLog().chain().epoch();
+    // A restore copies no entries that the nodes can serve from the archive.
+    boolean isRestored =
+        view.topic().archive().readOnly()
+            && ArchiveReference.isServed(view.topic())
+            && view.log().activeEpoch() == 0;
     var progress =
         new ArchiveProgress(
             view.topic().archive().archiveId(), end.historyId(), endOffset, "", 0, "", false);
@@ -72,7 +78,7 @@ public final class ArchiveRecovery {
         editor
             .setDataLosses(listLosses(view, search, end, lossEpoch, clusterTimeMs))
             .addAcceptedLosses(end.lostRanges())
-            .raiseTrimOffset(end.trimOffset())
+            .raiseTrimOffset(isRestored ? endOffset - 1 : end.trimOffset())
             .setArchive(progress)
             .setArchiveSearch(
                 new ArchiveSearch(search.lossEpoch(), search.hiddenRanges(), endOffset))

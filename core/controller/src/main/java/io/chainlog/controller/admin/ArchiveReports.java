@@ -21,7 +21,7 @@ final class ArchiveReports {
   static AdminOutcome planReport(
       AdminRequest.ArchiverRequest request, ClusterState state, ChainView view) {
     LogRecord log = view.log();
-    if (!view.topic().archive().isEnabled()
+    if (!view.topic().archive().isWritable()
         || request.historyId() != ArchiveRules.computeHistoryId(state, log)) {
       throw AdminException.rejectState(
           "log %s is not archived in history_id=%d"

@@ -39,8 +39,15 @@ final class ArchiveStatusBuilder {
 
   static List<String> listWarnings(List<ArchiveStatus> archives) {
     var warnings = new ArrayList<String>();
+    if (archives.stream().anyMatch(archive -> archive.topic().archive().readOnly())) {
+      warnings.add(
+          "the restored topics are not archived, and retention waits; unless this is a drill, run chainlog archive resume");
+    }
     for (ArchiveStatus archive : archives) {
       String topic = archive.topic().name();
+      if (archive.topic().archive().readOnly()) {
+        continue;
+      }
       archive.logs().stream()
           .filter(log -> !log.failure().isEmpty())
           .findFirst()

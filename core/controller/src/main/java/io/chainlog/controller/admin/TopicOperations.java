@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 /** Admin requests about a topic. */
 public final class TopicOperations {
   private static final int MAX_LOGS_PER_TOPIC = 4096;
-  private static final int MAX_LOGS = 16_384;
+  static final int MAX_LOGS = 16_384;
   private static final int MAX_CHAIN_LENGTH = 7;
 
   private TopicOperations() {}
@@ -199,6 +199,19 @@ public final class TopicOperations {
                     Math.abs(addedCount) * views.size(),
                     byteCount,
                     addedCount < 0 ? "deleted" : "added")));
+  }
+
+  static void checkRestoredTopic(TopicDescriptor topic, Placement placement) {
+    validateRequest(
+        new AdminRequest.CreateTopic(
+            topic.name(),
+            topic.logIds().size(),
+            topic.chainLength(),
+            topic.minChainLength(),
+            topic.retentionBytes(),
+            topic.retentionMs()));
+    checkNodeCount(topic.chainLength(), placement);
+    MinSitesRules.checkAvailableSites(topic.minSites(), placement);
   }
 
   private static void checkNodeCount(int chainLength, Placement placement) {

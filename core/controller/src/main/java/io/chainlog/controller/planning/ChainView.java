@@ -1,9 +1,11 @@
 package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.ArchiveEnd;
+import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.ChainActivity.HeadComplaint;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
@@ -137,10 +139,11 @@ public record ChainView(
 
   /** Returns whether the member's log is certain to reach every committed offset. */
   public boolean hasAllCommits(ReplicaView member) {
-    return CoverageRule.hasAllCommits(
-        log.epochs(),
-        member.getIdentity(),
-        member.report() == null ? 0 : member.report().durablePosition().epoch());
+    return hasRecoveredEnd(member)
+        && CoverageRule.hasAllCommits(
+            log.epochs(),
+            member.getIdentity(),
+            member.report() == null ? 0 : member.report().durablePosition().epoch());
   }
 
   public boolean isReadyToJoin(ReplicaView learner) {
@@ -382,5 +385,16 @@ public record ChainView(
     List<ReplicaView> members = getRegisteredMembers();
     ReplicaReport report = members.isEmpty() ? null : members.getFirst().findReport(getEpoch());
     return report == null ? null : report.archiveEnd();
+  }
+
+  /** No membership of an epoch implies the entries that only the archive had. */
+  boolean hasRecoveredEnd(ReplicaView member) {
+    ArchiveSearch search = getChain().repairs().archiveSearch();
+    if (search == null || search.minOffset() == 0) {
+      return true;
+    }
+    LogPosition position =
+        member.report() == null ? LogPosition.ZERO : member.report().durablePosition();
+    return position.epoch() >= search.lossEpoch() && position.offset() >= search.minOffset();
   }
 }

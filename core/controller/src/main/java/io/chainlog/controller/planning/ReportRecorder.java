@@ -48,7 +48,8 @@ final class ReportRecorder {
       // Before it is aligned with the head, a member may not know that it lacks a range.
       boolean isAligned =
           member.hasStatus(view.getEpoch(), ReplicaReport.Status.ACTIVE)
-              || CoverageRule.isMemberOfAllEpochs(view.log().epochs(), member.getIdentity());
+              || (view.hasRecoveredEnd(member)
+                  && CoverageRule.isMemberOfAllEpochs(view.log().epochs(), member.getIdentity()));
       if (member.hasAllEntries() && isAligned) {
         editor.setMemberState(member.getIdentity(), ChainMember.State.SERVING);
       } else if (!member.hasDeduplicationState()) {

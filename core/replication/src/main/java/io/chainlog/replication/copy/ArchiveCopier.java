@@ -16,9 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies from the archive what no holder supplies: missing entries, and the request ids of trimmed
- * ones. A pass tries each offset once, in ascending order. It waits while the store fails, and
- * continues at the next object after one that is corrupt.
+ * Copies from the archive the missing entries that no holder supplies. A pass tries each offset
+ * once, in ascending order. It waits while the store fails, and continues at the next object after
+ * one that is corrupt.
  */
 final class ArchiveCopier {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveCopier.class);
@@ -67,11 +67,6 @@ final class ArchiveCopier {
     return !OffsetRanges.subtractRanges(listNeededRanges(), triedRanges).isEmpty();
   }
 
-  /** Returns whether the replica lacks something that the archive should have, and has not. */
-  boolean hasFailed() {
-    return !hasUntriedRanges() && !listNeededRanges().isEmpty();
-  }
-
   /** Continues a pass. It starts one only if {@code hasNoHolder}. */
   void handleTick(boolean hasNoHolder) {
     if (isBusy) {
@@ -102,11 +97,8 @@ final class ArchiveCopier {
                 .repairs()
                 .getCopyStartOffset(services.messenger().getIdentity().nodeId()));
     List<OffsetRange> ranges =
-        OffsetRanges.mergeRanges(
-            OffsetRanges.intersectRanges(
-                log.getMissingRanges(), OffsetRanges.createRanges(firstOffset, Long.MAX_VALUE)),
-            OffsetRanges.intersectRanges(
-                log.listRangesWithoutIds(), OffsetRanges.createRanges(0, log.getStartOffset())));
+        OffsetRanges.intersectRanges(
+            log.getMissingRanges(), OffsetRanges.createRanges(firstOffset, Long.MAX_VALUE));
     return OffsetRanges.subtractRanges(
         OffsetRanges.intersectRanges(ranges, archiveRanges), configuration.repairs().lostRanges());
   }

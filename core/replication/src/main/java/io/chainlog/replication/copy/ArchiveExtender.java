@@ -1,5 +1,7 @@
 package io.chainlog.replication.copy;
 
+import static java.util.Objects.requireNonNull;
+
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
@@ -49,10 +51,13 @@ public final class ArchiveExtender {
       return;
     }
     isBusy = true;
-    long fromOffset =
-        Math.max(
-            archiveRanges.getFirst().fromOffset(),
-            Math.min(log.getCommitOffset(), log.getEndOffset() - 1));
+    // A restored log has no replica from before, so the thousands of epochs that it trims can count
+    // as one.
+    long firstNeededOffset =
+        services.archive().isReadOnly() && log.getCommitOffset() == 0
+            ? requireNonNull(services.table().findChain(log.getLogId())).trimOffset() - 1
+            : Math.min(log.getCommitOffset(), log.getEndOffset() - 1);
+    long fromOffset = Math.max(archiveRanges.getFirst().fromOffset(), firstNeededOffset);
     var range = new OffsetRange(fromOffset, target.offset());
     services
         .archive()

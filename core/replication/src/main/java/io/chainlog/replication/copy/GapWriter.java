@@ -47,7 +47,7 @@ final class GapWriter {
   }
 
   /** Continues the work. {@code chain} lists this replica as its first member. */
-  void executeLoss(ChainConfiguration chain) {
+  void executeLoss(ChainConfiguration chain, boolean awaitsArchivedIds) {
     List<OffsetRange> lostRanges = chain.repairs().lostRanges();
     if (lostRanges.isEmpty()) {
       return;
@@ -57,7 +57,7 @@ final class GapWriter {
       searchedRanges = lostRanges;
       requestIds.restartSearch();
     }
-    if (!log.hasDeduplicationState() && !requestIds.isSearching()) {
+    if (!log.hasDeduplicationState() && !requestIds.isSearching() && !awaitsArchivedIds) {
       lostRanges.forEach(range -> log.abandonRequestIds(range.fromOffset(), range.toOffset()));
     }
     fillMissingRange(chain, lostRanges);

@@ -48,6 +48,7 @@ public final class RangeCopier {
   private final ArchiveExtender archiveExtender;
   private final ArchiveEndFinder archiveEndFinder;
   private final ArchiveCopier archiveCopier;
+  private final ArchiveIdCopier archiveIdCopier;
   private final RateMeter copiedBytes;
   private final CopyLimiter limiter;
   private final List<CopyStream> streams = new ArrayList<>();
@@ -77,6 +78,7 @@ public final class RangeCopier {
     this.readThroughLog = new ReadThroughLog(services, sources);
     this.gapWriter = new GapWriter(services);
     this.archiveCopier = new ArchiveCopier(services, this::recordCopy, this::computeLimitWaitNanos);
+    this.archiveIdCopier = new ArchiveIdCopier(services);
     this.archiveExtender = new ArchiveExtender(services);
     this.archiveEndFinder = new ArchiveEndFinder(services);
     this.copiedBytes = new RateMeter(services.scheduler().getMonotonicNanos());
@@ -99,6 +101,7 @@ public final class RangeCopier {
     this.configuration = configuration;
     readThroughLog.setConfiguration(configuration);
     archiveCopier.setConfiguration(configuration);
+    archiveIdCopier.setConfiguration(configuration);
     if (configuration == null) {
       ticksWithoutSource = 0;
       List.copyOf(streams).forEach(this::closeStream);
@@ -111,7 +114,10 @@ public final class RangeCopier {
     archiveExtender.handleTick();
     if (!log.hasDeduplicationState()) {
       // A copied or recovered gap does not show whether it replaces entries.
-      OffsetRanges.intersectRanges(services.bounds().listSkippedRanges(), log.getGapRanges())
+      OffsetRanges.intersectRanges(
+              services.bounds().listSkippedRanges(),
+              OffsetRanges.mergeRanges(
+                  log.getGapRanges(), OffsetRanges.createRanges(0, log.getStartOffset())))
           .forEach(log::coverSkippedRange);
     }
     if (configuration != null
@@ -119,14 +125,14 @@ public final class RangeCopier {
       if (!archiveExtender.isPending()) {
         archiveEndFinder.handleTick(configuration);
       }
-      gapWriter.executeLoss(configuration);
+      gapWriter.executeLoss(configuration, archiveIdCopier.awaitsHighestIds());
       if (ticksWithoutSource > 0) {
         gapWriter.rewriteLostGaps(configuration);
       }
     }
     List<OffsetRange> missingRanges = log.getMissingRanges();
-    archiveCopier.handleTick(
-        missingRanges.isEmpty() ? !services.requestIds().isSearching() : hasNoHolder());
+    archiveCopier.handleTick(hasNoHolder());
+    archiveIdCopier.handleTick();
     updateDeadline(missingRanges);
     if (configuration == null || (streams.isEmpty() && missingRanges.isEmpty())) {
       ticksWithoutSource = 0;
@@ -241,7 +247,9 @@ public final class RangeCopier {
 
   /** The controllers count on the archive for request ids too, until the replica has tried it. */
   private CopyProgress.Blocker findIdBlocker() {
-    return !log.hasDeduplicationState() && archiveCopier.hasFailed()
+    return !log.hasDeduplicationState()
+            && archiveIdCopier.needsIds()
+            && !archiveIdCopier.hasUntriedRanges()
         ? CopyProgress.Blocker.NO_SOURCE
         : CopyProgress.Blocker.NONE;
   }
@@ -252,7 +260,7 @@ public final class RangeCopier {
     } else if (streams.isEmpty() && !listRestrictedRanges(configuration).isEmpty()) {
       return CopyProgress.Blocker.RESTRICTED;
     } else if (hasNoHolder()) {
-      return archiveCopier.hasUntriedRanges()
+      return archiveCopier.hasUntriedRanges() || archiveIdCopier.hasUntriedRanges()
           ? CopyProgress.Blocker.ARCHIVE
           : CopyProgress.Blocker.NO_SOURCE;
     } else if (services.store().isDiskFull()) {

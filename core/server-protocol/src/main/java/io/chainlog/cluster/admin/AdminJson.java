@@ -1,5 +1,6 @@
 package io.chainlog.cluster.admin;
 
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.wire.VersionedJson;
 import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.MalformedDataException;
@@ -61,6 +62,11 @@ public final class AdminJson {
   /** Decodes a response, or throws {@link MalformedDataException}. */
   public static AdminResponse decodeResponse(String json) {
     return decodeJson(json, AdminResponse.class);
+  }
+
+  /** Decodes a topic's settings, or throws {@link MalformedDataException}. */
+  public static TopicDescriptor decodeTopic(String json) {
+    return decodeJson(json, TopicDescriptor.class);
   }
 
   private static <T> T decodeJson(String json, Class<T> type) {

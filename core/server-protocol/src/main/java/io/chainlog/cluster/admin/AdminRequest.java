@@ -209,6 +209,26 @@ public sealed interface AdminRequest {
   record SetArchive(String topic, String url, boolean reverify, boolean preview)
       implements AdminRequest {}
 
+  /**
+   * Creates the topics of an empty cluster from archives, which it only reads until {@link
+   * ResumeArchive}.
+   */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record RestoreArchive(List<RestoredTopic> topics, boolean preview) implements AdminRequest {}
+
+  /** Lets archivers continue the archives from which the cluster was restored. */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record ResumeArchive(boolean preview) implements AdminRequest {}
+
+  /**
+   * Moves the start of each log of a topic up to its element of {@code offsets}, so that the
+   * objects below it can be deleted. It fails unless the topic's archive still has {@code
+   * archiveId}.
+   */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record ExpireArchive(String topic, long archiveId, List<Long> offsets, boolean preview)
+      implements AdminRequest {}
+
   /** From an archiver. It fails unless the log is still archived in {@code historyId}. */
   sealed interface ArchiverRequest {
     String topic();

@@ -8,9 +8,10 @@ import io.chainlog.protocol.TopicNames;
  *
  * @param historyId the last history that an archiver has verified, or 0 if the controllers know
  *     none
+ * @param expiredOffset the objects below it may be deleted
  */
 public record ArchiveReference(
-    String url, String topic, long topicId, int logIndex, long historyId) {
+    String url, String topic, long topicId, int logIndex, long historyId, long expiredOffset) {
   /**
    * Returns whether readers of {@code topic} get its trimmed entries from the archive. Those of
    * {@code checkpoints} are obsolete values.

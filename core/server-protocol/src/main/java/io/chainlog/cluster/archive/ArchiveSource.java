@@ -56,4 +56,14 @@ public interface ArchiveSource {
 
   /** Finds the archived end that a replica lacks, or {@link ArchiveEnd#NONE}. */
   void findEnd(ArchiveReference log, EndQuery query, Consumer<ArchiveResult<ArchiveEnd>> callback);
+
+  /**
+   * Reads the request ids of some offsets that include the last one of {@code range}. With {@code
+   * exact} false, the result may have only each client's highest.
+   */
+  void readRequestIds(
+      ArchiveReference log,
+      OffsetRange range,
+      boolean exact,
+      Consumer<ArchiveResult<ArchivedIds>> callback);
 }

@@ -1,11 +1,14 @@
 package io.chainlog.storage.dedup;
 
+import io.chainlog.cluster.archive.ArchivedIds;
 import io.chainlog.storage.dedup.ClientKey.Kind;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.format.TreeFileWriter;
 import io.chainlog.storage.format.TreeRow;
 import io.chainlog.storage.io.StorageDirectory;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +74,30 @@ public final class ClientRunWriter {
             }
             return null;
           };
+        });
+  }
+
+  /**
+   * Prepares a run with the highest ids of {@code ids}, and with their exact ones if it has them.
+   */
+  public static ClientRunWriter prepareImport(StoreFile file, int indexId, ArchivedIds ids) {
+    return new ClientRunWriter(
+        file,
+        () -> {
+          var ranges = new ArrayList<IdRange>();
+          for (ArchivedIds.ClientIds client : ids.clients()) {
+            ranges.add(
+                new IdRange(
+                    new ClientKey(indexId, Kind.IMPORTED_HIGHEST, client.clientId()),
+                    0,
+                    client.getHighestId()));
+            var key = new ClientKey(indexId, Kind.EXACT, client.clientId());
+            for (int index = 0; ids.exact() && index < client.bounds().length; index += 2) {
+              ranges.add(new IdRange(key, client.bounds()[index], client.bounds()[index + 1]));
+            }
+          }
+          Collections.sort(ranges);
+          return IdRange.openSource(ranges);
         });
   }
 

@@ -4,6 +4,7 @@ import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.ClientPageRequest;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.cluster.archive.ArchivedIds;
 import io.chainlog.storage.RequestIndex.ClientImport;
 import io.chainlog.storage.dedup.ClientPageCodec;
 import io.chainlog.storage.dedup.ClientRun;
@@ -66,6 +67,26 @@ final class ClientImporter {
         : new Transfer(new ClientPageRequest(exact, ranges, new byte[0]));
   }
 
+  void importArchivedIds(ArchivedIds ids, List<OffsetRange> ranges, Consumer<Boolean> callback) {
+    if (ids.exact() && mustExactIdsWait()) {
+      log.deferTask(() -> callback.accept(false));
+      return;
+    }
+    var writer =
+        ClientRunWriter.prepareImport(allocateFile(), clients.indexId, ids)
+            .withLogIds(Map.of(clients.indexId, state.logId));
+    writeImport(
+        writer,
+        ids.range().toOffset(),
+        () -> {
+          coverRanges(/* exact= */ false, ranges);
+          if (ids.exact()) {
+            coverRanges(/* exact= */ true, ranges);
+          }
+        },
+        callback);
+  }
+
   void abandonIds(OffsetRange range) {
     List<OffsetRange> ranges =
         state.selectRangesWithoutEntries(
@@ -115,6 +136,34 @@ final class ClientImporter {
     return state.selectRangesWithoutEntries(ranges).isEmpty() ? List.of() : ranges;
   }
 
+  private boolean mustExactIdsWait() {
+    return space.isDiskFull() || storeState.clients.getRuns().size() > MAX_RUN_COUNT;
+  }
+
+  /** Adds a run with ids of entries below {@code endOffset}. */
+  private void writeImport(
+      ClientRunWriter writer, long endOffset, Runnable completion, Consumer<Boolean> callback) {
+    runtime
+        .tasks()
+        .runRead(
+            TaskQueue.COPY,
+            () -> {
+              writer.writeRun(runtime.directory());
+              return writer.getRun();
+            },
+            run -> {
+              clients.raiseIndexedEndOffset(endOffset);
+              addRun(run);
+              completion.run();
+              log.runUnlessDeleted(() -> callback.accept(true));
+            },
+            () -> {
+              LOGGER.warn("logId={}: ignoring a malformed page of a client index", state.logId);
+              storeState.retireClientRun(writer.getRun());
+              log.runUnlessDeleted(() -> callback.accept(false));
+            });
+  }
+
   private StoreFile allocateFile() {
     return storeState.allocateFile(StoreFile.Kind.CLIENT_RUN);
   }
@@ -160,8 +209,7 @@ final class ClientImporter {
       boolean exact = firstRequest.exact();
       List<OffsetRange> ranges =
           OffsetRanges.intersectRanges(Objects.requireNonNull(nextRequest).ranges(), page.ranges());
-      boolean mustWait =
-          exact && (space.isDiskFull() || storeState.clients.getRuns().size() > MAX_RUN_COUNT);
+      boolean mustWait = exact && mustExactIdsWait();
       if (mustWait || ranges.isEmpty() || !log.containsPosition(page.endPosition())) {
         log.deferTask(() -> callback.accept(false));
         return;
@@ -169,25 +217,11 @@ final class ClientImporter {
       var writer =
           ClientPageCodec.prepareImport(allocateFile(), clients.indexId, exact, page.rows())
               .withLogIds(Map.of(clients.indexId, state.logId));
-      runtime
-          .tasks()
-          .runRead(
-              TaskQueue.COPY,
-              () -> {
-                writer.writeRun(runtime.directory());
-                return writer.getRun();
-              },
-              run -> {
-                clients.raiseIndexedEndOffset(page.endPosition().offset());
-                addRun(run);
-                advanceRequest(new ClientPageRequest(exact, ranges, page.resumeKey()));
-                log.runUnlessDeleted(() -> callback.accept(true));
-              },
-              () -> {
-                LOGGER.warn("logId={}: ignoring a malformed page of a client index", state.logId);
-                storeState.retireClientRun(writer.getRun());
-                log.runUnlessDeleted(() -> callback.accept(false));
-              });
+      writeImport(
+          writer,
+          page.endPosition().offset(),
+          () -> advanceRequest(new ClientPageRequest(exact, ranges, page.resumeKey())),
+          callback);
     }
 
     private void advanceRequest(ClientPageRequest request) {

@@ -6,6 +6,7 @@ import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.TrimBoundary;
+import io.chainlog.cluster.archive.ArchivedIds;
 import io.chainlog.protocol.InvariantViolationError;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.LogStore;
@@ -355,6 +356,17 @@ final class SharedFileLog implements LogStore {
   @Override
   public List<OffsetRange> listRangesWithoutIds() {
     return state.clients.exactIds.listUncoveredRanges();
+  }
+
+  @Override
+  public List<OffsetRange> listRangesWithoutHighestIds() {
+    return state.clients.highestIds.listUncoveredRanges();
+  }
+
+  @Override
+  public void importArchivedIds(
+      ArchivedIds ids, List<OffsetRange> ranges, Consumer<Boolean> callback) {
+    clientImporter.importArchivedIds(ids, ranges, callback);
   }
 
   @Override

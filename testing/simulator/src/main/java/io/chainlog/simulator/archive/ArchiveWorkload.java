@@ -4,18 +4,27 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.read.ArchivedLog;
+import io.chainlog.archive.read.HistorySelector;
+import io.chainlog.archive.read.RestorePlanner;
 import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.archive.upload.LogExpiry;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ArchiveStatus;
 import io.chainlog.cluster.admin.ArchivedLogStatus;
 import io.chainlog.cluster.admin.ClusterStatus;
+import io.chainlog.cluster.admin.RestoredTopic;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.invariant.CommittedEntry;
+import io.chainlog.simulator.invariant.PromiseViolationError;
 import io.chainlog.simulator.invariant.ReferenceLog;
 import io.chainlog.simulator.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +43,8 @@ public final class ArchiveWorkload implements AutoCloseable {
   private FaultyObjectStore.StoreFaults storeFaults = FaultyObjectStore.StoreFaults.NONE;
   private @Nullable Operator operator;
   private @Nullable ArchiveStatus status;
+  private @Nullable ReadOnlyArchiveIsUnchanged readOnlyInvariant;
+  private boolean isArchiving = true;
   private long nextRepairNanos;
   private boolean isEnabled;
   private boolean hasFaults;
@@ -77,6 +88,77 @@ public final class ArchiveWorkload implements AutoCloseable {
     isTrimming = value;
   }
 
+  /** Kills the archivers. They stay down until {@link #planRestore}. */
+  public void stopArchiving() {
+    isArchiving = false;
+    archivers.forEach(SimulatedArchiver::killProcess);
+  }
+
+  /**
+   * Plans the restore of the entries from before {@code untilMs}, and removes all later ones from
+   * the reference logs. The store must then not change before {@link #resumeArchive}.
+   */
+  public AdminRequest planRestore(long untilMs) {
+    TopicDescriptor topic = RestorePlanner.readNewestTopic(store, Operator.TOPIC);
+    var logs = new ArrayList<RestoredTopic.RestoredLog>();
+    for (int index = 0; index < topic.logIds().size(); index++) {
+      var location = new LogLocation(topic.name(), topic.topicId(), index);
+      logs.add(
+          RestorePlanner.planLog(
+              HistorySelector.selectHistory(store, location, Set.of()), untilMs));
+      long endOffset = logs.getLast().end().offset();
+      ReferenceLog reference = cluster.getChecker().getLog(topic.logIds().get(index));
+      CommittedEntry next = reference.findEntryAtOrAfter(endOffset);
+      if (next != null
+          && next.offset() < requireNonNull(status).logs().get(index).archivedOffset()
+          && next.batch().getTimestampMs() < untilMs) {
+        throw new PromiseViolationError("P1", "the restore omits the archived " + next);
+      }
+      reference.recordRestore(endOffset);
+    }
+    readOnlyInvariant = new ReadOnlyArchiveIsUnchanged(store);
+    archivers.forEach(SimulatedArchiver::replaceClient);
+    isArchiving = true;
+    return new AdminRequest.RestoreArchive(List.of(new RestoredTopic(URL, topic, logs)), false);
+  }
+
+  public AdminRequest resumeArchive() {
+    readOnlyInvariant = null;
+    return new AdminRequest.ResumeArchive(false);
+  }
+
+  /**
+   * Runs the steps of an expiry of the entries from before {@code beforeMs}.
+   *
+   * @param committer sends a request, and returns whether it has seen it succeed
+   */
+  public void expireEntries(long beforeMs, Predicate<AdminRequest> committer) {
+    ArchiveStatus archive = requireNonNull(status);
+    TopicDescriptor topic = archive.topic();
+    List<LogExpiry> logs =
+        archive.logs().stream()
+            .map(log -> LogExpiry.planExpiry(store, topic, log, beforeMs))
+            .toList();
+    for (ArchivedLogStatus log : archive.logs()) {
+      LogExpiry expiry = logs.get(log.log());
+      ReferenceLog reference = getReferenceLog(archive, log);
+      CommittedEntry last = reference.findEntryBefore(expiry.getOffset());
+      if (last != null
+          && last.offset() >= reference.getExpiredOffset()
+          && last.batch().getTimestampMs() >= beforeMs) {
+        throw new PromiseViolationError("P1", "the expiry includes the later " + last);
+      }
+      expiry.keepRequestIds();
+      reference.recordExpiry(expiry.getOffset());
+    }
+    List<Long> offsets = logs.stream().map(LogExpiry::getOffset).toList();
+    if (committer.test(
+        new AdminRequest.ExpireArchive(
+            topic.name(), topic.archive().archiveId(), offsets, false))) {
+      logs.forEach(LogExpiry::deleteObjects);
+    }
+  }
+
   /** Opens the history that the last status shows. */
   public ArchivedLog openLog(int logIndex) {
     ArchiveStatus archive = requireNonNull(status);
@@ -101,12 +183,16 @@ public final class ArchiveWorkload implements AutoCloseable {
                         && log.archivedOffset() >= getReferenceLog(archive, log).getCommitOffset());
   }
 
-  /** Compares the complete archive with the reference logs, and begins to remove it. */
-  public void checkAndRemoveArchive() {
+  /** Compares the complete archive with the reference logs. */
+  public void checkArchive() {
     ArchiveStatus archive = requireNonNull(status);
     for (ArchivedLogStatus log : archive.logs()) {
       TrimmedEntriesAreArchived.checkScan(openLog(log.log()), getReferenceLog(archive, log));
     }
+  }
+
+  public void checkAndRemoveArchive() {
+    checkArchive();
     isRemoving = true;
     setServed(false);
   }
@@ -129,7 +215,7 @@ public final class ArchiveWorkload implements AutoCloseable {
             response -> {
               if (response instanceof AdminResponse.Status(ClusterStatus received) && !isClosed) {
                 status = received.archives().isEmpty() ? status : received.archives().getFirst();
-                archiver.handleStatus(received.archives());
+                archiver.handleStatus(isArchiving ? received.archives() : List.of());
               }
             });
   }
@@ -209,6 +295,9 @@ public final class ArchiveWorkload implements AutoCloseable {
     ArchiveStatus archive = status;
     if (isRemoving || isClosed) {
       return;
+    }
+    if (readOnlyInvariant != null) {
+      readOnlyInvariant.checkStore();
     }
     for (ArchivedLogStatus log : archive == null ? List.<ArchivedLogStatus>of() : archive.logs()) {
       invariant.checkLog(locateLog(requireNonNull(archive), log), getReferenceLog(archive, log));

@@ -53,6 +53,16 @@ final class FaultyObjectStore implements ObjectStore {
   }
 
   @Override
+  public void deleteObjects(List<String> keys) {
+    var _ =
+        sendRequest(
+            () -> {
+              store.deleteObjects(keys);
+              return true;
+            });
+  }
+
+  @Override
   public byte @Nullable [] readRange(String key, long position, int byteCount) {
     return sendRead(() -> store.readRange(key, position, byteCount));
   }

@@ -11,6 +11,7 @@ import io.chainlog.archive.upload.UploadSchedule;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
 import io.chainlog.client.ReadResult;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
@@ -37,11 +38,14 @@ final class SimulatedArchiver {
 
   private final EventLoop loop;
   private final Operator operator;
-  private final ClientCore client;
+  private final SimulatedCluster cluster;
+  private final String name;
   private final Function<ClusterConnection, ObjectStore> storeFactory;
   private final Map<LogLocation, Coroutine> jobs = new LinkedHashMap<>();
   private final UploadSchedule schedule;
   private final int objectBytes;
+  private ClientCore client;
+  private int machineCount;
   private long resumeNanos;
 
   SimulatedArchiver(
@@ -49,6 +53,8 @@ final class SimulatedArchiver {
       Operator operator,
       String name,
       Function<ClusterConnection, ObjectStore> storeFactory) {
+    this.cluster = cluster;
+    this.name = name;
     this.loop = cluster.getLoop();
     this.operator = operator;
     this.storeFactory = storeFactory;
@@ -77,6 +83,13 @@ final class SimulatedArchiver {
     jobs.values().forEach(Coroutine::killBody);
   }
 
+  /** A client keeps to the first cluster that it has reached. */
+  void replaceClient() {
+    client =
+        new ClientMachine(cluster, name + "-" + ++machineCount, ClientOptions.UNLIMITED_TIMEOUT)
+            .createClient(name);
+  }
+
   private void runJob(UploadJob job, ClusterConnection connection) {
     try {
       new LogUploader(connection, storeFactory.apply(connection), job, objectBytes).uploadLog();
@@ -96,6 +109,11 @@ final class SimulatedArchiver {
     @Override
     public CompletableFuture<ReadResult> readEntries(LogName log, long fromOffset, int maxEntries) {
       return client.read(log, fromOffset, maxEntries);
+    }
+
+    @Override
+    public CompletableFuture<Long> getLatestOffset(LogName log) {
+      return client.getOffsetRange(log).thenApply(LogRange::latestOffset);
     }
 
     @Override

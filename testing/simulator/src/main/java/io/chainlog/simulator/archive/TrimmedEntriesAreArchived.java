@@ -21,8 +21,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * P1 for a topic with an archive: one history in the store has every entry below the trim offset,
- * intact and exactly as it was committed.
+ * P1 for a topic with an archive: one history in the store has every unexpired entry below the trim
+ * offset, intact and exactly as it was committed.
  */
 final class TrimmedEntriesAreArchived {
   private final ObjectStore store;
@@ -44,7 +44,10 @@ final class TrimmedEntriesAreArchived {
         ArchivedLog archive = ArchivedLog.openHistory(store, location, historyId);
         ChainEnd end = new ChainEnd(0, Digests.NONE);
         while (end.offset() < trimOffset) {
-          ArchiveObject object = archive.getSuccessor(end);
+          ArchiveObject object =
+              end.offset() < log.getExpiredOffset()
+                  ? archive.getObject(log.getExpiredOffset())
+                  : archive.getSuccessor(end);
           checkObject(object, log);
           end = object.getEnd();
         }
@@ -63,7 +66,7 @@ final class TrimmedEntriesAreArchived {
   static void checkScan(ArchivedLog archive, ReferenceLog log) {
     var visitor =
         new ArchiveScanner.Visitor() {
-          long nextOffset;
+          long nextOffset = Math.min(archive.getStartOffset(), log.getExpiredOffset());
 
           @Override
           public boolean visitEntry(LogEntry entry) {
@@ -98,7 +101,9 @@ final class TrimmedEntriesAreArchived {
 
   /** The archive keeps the entries of a lost end, which the reference log forgets. */
   private static boolean wasCommitted(ReferenceLog log, RecordBatch batch) {
-    return log.containsBatch(batch) || log.findSkippedRange(batch.getFirstOffset()) != null;
+    return log.containsBatch(batch)
+        || log.isUnrestored(batch)
+        || log.findSkippedRange(batch.getFirstOffset()) != null;
   }
 
   private static boolean isLost(ReferenceLog log, long fromOffset, long toOffset) {

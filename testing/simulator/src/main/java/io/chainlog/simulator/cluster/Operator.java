@@ -147,6 +147,7 @@ public final class Operator {
   public void sendRequest(AdminRequest request, Consumer<AdminResponse> callback) {
     hasRequestedTrim |=
         request instanceof AdminRequest.TrimLog
+            || request instanceof AdminRequest.RestoreArchive
             || (request instanceof AdminRequest.SetRetention limits
                 && (limits.retentionBytes() > 0 || limits.retentionMs() < LONG_RETENTION_MS));
     sendCall(new AdminCall(request), callback);

@@ -343,6 +343,16 @@ public final class SimulatedCluster {
         .toList();
   }
 
+  /** Empties the disks of all nodes and controllers, which then start a cluster with another id. */
+  public void replaceCluster() {
+    getNodes().forEach(SimulatedNode::wipeDisk);
+    getConsensus().restoreLog(0);
+    // Replies of the former leader may still be in flight.
+    loop.runFor(EventLoop.convertMillis(1_000));
+    tableVersion = 0;
+    getNodes().forEach(SimulatedNode::startProcess);
+  }
+
   void recordTableUpdate(TableUpdate update) {
     checker.recordTableUpdate(update);
     if (update.version() <= tableVersion) {

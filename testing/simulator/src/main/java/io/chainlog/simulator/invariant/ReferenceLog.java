@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ public final class ReferenceLog {
   private final Map<RequestKey, CommittedEntry> entriesByKey = new HashMap<>();
   private final Map<LogPosition, RecordBatch> replicatedBatches = new HashMap<>();
   private final TreeMap<Long, ChainConfiguration> configurations = new TreeMap<>();
+  private final Set<RecordBatch> unrestoredBatches = new HashSet<>();
   private long commitOffset;
   private long firstOffset;
 
@@ -34,6 +37,7 @@ public final class ReferenceLog {
 
   private List<OffsetRange> skippedRanges = List.of();
   private long trimOffset;
+  private long expiredOffset;
 
   /** No record proves the epochs of these trimmed offsets to a rebuild, or to its copies. */
   private long rebuiltTrimOffset;
@@ -84,6 +88,24 @@ public final class ReferenceLog {
     entries.subList(0, findIndex(offset)).forEach(entry -> entriesByKey.remove(entry.key()));
   }
 
+  /**
+   * Records that only the archive is left, and that the log is restored up to {@code endOffset}.
+   */
+  public void recordRestore(long endOffset) {
+    entries
+        .subList(findIndex(endOffset), entries.size())
+        .forEach(entry -> unrestoredBatches.add(entry.batch()));
+    recordLostEnd(endOffset);
+    trimOffset = Math.min(trimOffset, Math.max(0, endOffset - 1));
+    rebuiltTrimOffset = Math.max(0, endOffset - 1);
+    archiveOnlyRanges = OffsetRanges.createRanges(0, endOffset);
+  }
+
+  /** Returns whether {@code batch} was committed, and a restore has ended before it. */
+  public boolean isUnrestored(RecordBatch batch) {
+    return unrestoredBatches.contains(batch);
+  }
+
   /** Returns the gap around {@code offset} that a head has appended in place of no entry. */
   public @Nullable OffsetRange findSkippedRange(long offset) {
     return skippedRanges.isEmpty() ? null : OffsetRanges.findRange(skippedRanges, offset);
@@ -96,7 +118,16 @@ public final class ReferenceLog {
 
   /** Returns the highest offset below which a node may refuse reads as trimmed. */
   public long getStartOffset() {
-    return isServedFromArchive ? firstOffset : Math.max(trimOffset, firstOffset);
+    return Math.max(firstOffset, isServedFromArchive ? expiredOffset : trimOffset);
+  }
+
+  public long getExpiredOffset() {
+    return expiredOffset;
+  }
+
+  /** Records that an operator has asked to expire the entries below {@code offset}. */
+  public void recordExpiry(long offset) {
+    expiredOffset = Math.max(expiredOffset, offset);
   }
 
   /**

@@ -1,18 +1,27 @@
 package io.chainlog.cli.admin;
 
+import io.chainlog.archive.format.LogLocation;
+import io.chainlog.archive.read.RestorePlanner;
+import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.archive.upload.LogExpiry;
 import io.chainlog.archiver.Archiver;
 import io.chainlog.archiver.ObjectStores;
 import io.chainlog.cli.support.ArchiveOptions;
+import io.chainlog.cli.support.ChangeOptions;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cli.support.TextTable;
 import io.chainlog.cli.support.UsageException;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.ArchiveStatus;
 import io.chainlog.cluster.admin.ArchivedLogStatus;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,7 +29,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code chainlog archive}. */
-@Command(description = "Upload topics to object storage, and inspect the archive.")
+@Command(description = "Upload topics to object storage, inspect the archive, and restore from it.")
 public final class ArchiveCommand {
   record LogProgress(
       String topic,
@@ -82,7 +91,11 @@ public final class ArchiveCommand {
             log.archivedOffset(),
             log.commitOffset(),
             log.lagMs() / 1000 + " s",
-            !log.failure().isEmpty() ? "failing" : log.confirmed() ? "ok" : "awaiting an archiver",
+            archive.topic().archive().readOnly()
+                ? "read-only"
+                : !log.failure().isEmpty()
+                    ? "failing"
+                    : log.confirmed() ? "ok" : "awaiting an archiver",
             url);
       }
     }
@@ -118,6 +131,99 @@ public final class ArchiveCommand {
       verification.verifyCluster(connection.fetchStatus().archives());
     } else {
       verification.verifyStore(ObjectStores.openStore(url));
+    }
+  }
+
+  @Command(
+      name = "restore",
+      description = "Restore the archived topics and checkpoints into an empty cluster.")
+  void restoreArchive(
+      @Parameters(
+              paramLabel = "URL",
+              arity = "1..*",
+              converter = ArchiveOptions.Url.class,
+              description = "Every archive of the former cluster.")
+          List<String> urls,
+      @Mixin ArchiveRestoreCommand restore,
+      @Mixin ConnectionOptions connection)
+      throws InterruptedException {
+    restore.restoreCluster(urls, connection);
+  }
+
+  @Command(
+      name = "resume",
+      description = "Let a restored cluster write to its archive. Never do this in a drill.")
+  void resumeArchive(
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    for (ArchiveStatus archive : connection.fetchStatus().archives()) {
+      if (archive.topic().archive().readOnly()) {
+        checkUnused(archive.topic());
+      }
+    }
+    connection.sendChange(new AdminRequest.ResumeArchive(change.isPreview()), output);
+  }
+
+  private static void checkUnused(TopicDescriptor topic) {
+    ObjectStore store = ObjectStores.openStore(topic.archive().url());
+    IntStream.range(0, topic.logIds().size())
+        .parallel()
+        .mapToObj(index -> new LogLocation(topic.name(), topic.topicId(), index))
+        .filter(
+            location ->
+                RestorePlanner.findLastTimestamp(store, location) > topic.archive().timeMs())
+        .findFirst()
+        .ifPresent(
+            location -> {
+              throw new CommandException(
+                  "%s has entries of log %s from after the restore, so another cluster writes to it; restore again once that has stopped, or set another URL"
+                      .formatted(store.getUrl(), location));
+            });
+  }
+
+  @Command(
+      name = "expire",
+      description = "Delete the archived entries that are trimmed and older than a time.")
+  void expireArchive(
+      @Option(
+              names = "--before",
+              required = true,
+              paramLabel = "TIME",
+              description = "A time or an age, such as 400d.")
+          Instant endTime,
+      @Option(names = "--topic", paramLabel = "TOPIC", description = "Default: all.")
+          @Nullable String topicName,
+      @Mixin ChangeOptions change,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    List<ArchiveStatus> archives =
+        ArchiveVerification.selectArchives(connection.fetchStatus().archives(), topicName);
+    for (ArchiveStatus archive : archives) {
+      TopicDescriptor topic = archive.topic();
+      if (topic.archive().readOnly()) {
+        throw new CommandException(
+            "this cluster was restored from %s and only reads it".formatted(topic.archive().url()));
+      }
+      ObjectStore store = ObjectStores.openStore(topic.archive().url());
+      List<LogExpiry> logs =
+          archive.logs().parallelStream()
+              .map(log -> LogExpiry.planExpiry(store, topic, log, endTime.toEpochMilli()))
+              .toList();
+      List<Long> offsets = logs.stream().map(LogExpiry::getOffset).toList();
+      List<String> effects = CheckpointEffects.describeExpiry(connection, topic.name(), offsets);
+      if (!change.isPreview()) {
+        logs.parallelStream().forEach(LogExpiry::keepRequestIds);
+      }
+      connection.sendChange(
+          new AdminRequest.ExpireArchive(
+              topic.name(), topic.archive().archiveId(), offsets, change.isPreview()),
+          effects,
+          output);
+      if (!change.isPreview()) {
+        long objectCount = logs.stream().mapToLong(LogExpiry::deleteObjects).sum();
+        System.err.printf("Deleted %d objects of topic %s.%n", objectCount, topic.name());
+      }
     }
   }
 }

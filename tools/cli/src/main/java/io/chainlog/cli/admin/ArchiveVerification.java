@@ -74,6 +74,30 @@ final class ArchiveVerification {
     if (selection.hasSelection()) {
       throw new UsageException("--topic-id and --history need the archive's URL");
     }
+    for (ArchiveStatus archive : selectArchives(archives, topicName)) {
+      TopicDescriptor topic = archive.topic();
+      ObjectStore store = ObjectStores.openStore(topic.archive().url());
+      findTopic(store, topic.name(), topic.topicId());
+      for (ArchivedLogStatus log : archive.logs()) {
+        var location = new LogLocation(topic.name(), topic.topicId(), log.log());
+        if (log.confirmed()) {
+          verifyLog(location, () -> ArchivedLog.openHistory(store, location, log.historyId()), log);
+        } else {
+          printProblem(
+              topic.archive().readOnly()
+                  ? "log %s is restored and not archived; pass the archive's URL"
+                      .formatted(location)
+                  : "no archiver has confirmed log %s yet; run chainlog archive run"
+                      .formatted(location));
+        }
+      }
+    }
+    checkProblems();
+  }
+
+  /** Returns at least one. */
+  static List<ArchiveStatus> selectArchives(
+      List<ArchiveStatus> archives, @Nullable String topicName) {
     List<ArchiveStatus> selected =
         archives.stream()
             .filter(archive -> topicName == null || archive.topic().name().equals(topicName))
@@ -84,21 +108,7 @@ final class ArchiveVerification {
               ? "no topic has an archive"
               : "topic '%s' has no archive".formatted(topicName));
     }
-    for (ArchiveStatus archive : selected) {
-      TopicDescriptor topic = archive.topic();
-      ObjectStore store = ObjectStores.openStore(topic.archive().url());
-      findTopic(store, topic.name(), topic.topicId());
-      for (ArchivedLogStatus log : archive.logs()) {
-        var location = new LogLocation(topic.name(), topic.topicId(), log.log());
-        if (log.confirmed()) {
-          verifyLog(location, () -> ArchivedLog.openHistory(store, location, log.historyId()), log);
-        } else {
-          printProblem(
-              "no archiver has confirmed log %s yet; run chainlog archive run".formatted(location));
-        }
-      }
-    }
-    checkProblems();
+    return selected;
   }
 
   private @Nullable StoredTopic findTopic(ObjectStore store, String name, long topicId) {

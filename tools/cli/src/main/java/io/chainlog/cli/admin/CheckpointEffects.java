@@ -34,6 +34,16 @@ final class CheckpointEffects {
     return describeDeletion(connection.connectClient(), log::equals, _ -> offset, "up to");
   }
 
+  /** {@code offsets} has the new start of each log. */
+  static List<String> describeExpiry(
+      ConnectionOptions connection, String topic, List<Long> offsets) {
+    return describeDeletion(
+        connection.connectClient(),
+        log -> log.topic().equals(topic),
+        log -> offsets.get(log.index()),
+        "up to");
+  }
+
   private static boolean isArchived(ClusterStatus status, String topic) {
     return status.archives().stream().anyMatch(archive -> archive.topic().name().equals(topic));
   }

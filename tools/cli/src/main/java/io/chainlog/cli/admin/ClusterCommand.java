@@ -73,7 +73,7 @@ public final class ClusterCommand {
     @Option(
         names = "--logs",
         paramLabel = "COUNT",
-        description = "Logs of the topic 'default'. Default: 4.")
+        description = "Logs of the topic 'default', or 0 for no topic. Default: 4.")
     @Nullable Integer logCount;
 
     @Option(names = "--gateways", paramLabel = "COUNT", description = "Default: none.")

@@ -1,0 +1,123 @@
+package io.chainlog.archive.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.Zstd;
+import io.chainlog.archive.store.ArchiveIntegrityException;
+import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.archive.ArchivedIds;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The request ids of a series of objects, which outlast their expiry and spare a restore from
+ * reading each one.
+ *
+ * @param exact all ids from the end of an earlier summary, or from the start of the history
+ * @param highest each client's highest id from the start of the history, or null if the clients
+ *     were too many
+ */
+public record IdSummary(ArchivedIds exact, @Nullable ArchivedIds highest) {
+  private static final int MAX_STORED_BYTES = 64 << 20;
+  private static final int COMPRESSION_LEVEL = 1;
+
+  public static String formatDirectory(LogLocation log, long historyId) {
+    return log.formatDirectory(historyId) + "ids/";
+  }
+
+  public long getEndOffset() {
+    return exact.range().toOffset();
+  }
+
+  /** Does nothing if {@code key} exists. */
+  public void storeSummary(ObjectStore store, String key) {
+    var output = new FieldWriter();
+    output.putList(
+        Stream.of(exact, highest).filter(Objects::nonNull).toList(), ids -> encodeIds(ids, output));
+    byte[] frame = Zstd.compress(output.takeBytes(), COMPRESSION_LEVEL);
+    store.createObject(key, List.of(frame, computeDigest(key, frame, frame.length)));
+    store.syncObject(key);
+  }
+
+  public static IdSummary readSummary(ObjectStore store, String key) {
+    byte[] bytes = store.readSuffix(key, MAX_STORED_BYTES);
+    if (bytes == null) {
+      throw ArchiveIntegrityException.createMissing(store.formatUrl(key), "it has request ids");
+    }
+    int frameBytes = bytes.length - Digests.BYTE_COUNT;
+    if (frameBytes < 0
+        || !Arrays.equals(
+            computeDigest(key, bytes, frameBytes),
+            Arrays.copyOfRange(bytes, frameBytes, bytes.length))) {
+      throw ArchiveIntegrityException.createDamaged(
+          store.formatUrl(key), "it does not end with its digest");
+    }
+    byte[] frame = Arrays.copyOf(bytes, frameBytes);
+    ByteBuffer input =
+        ByteBuffer.wrap(Zstd.decompress(frame, Math.toIntExact(Zstd.getFrameContentSize(frame))));
+    boolean hasHighest = input.getInt() > 1;
+    return new IdSummary(decodeIds(input, true), hasHighest ? decodeIds(input, false) : null);
+  }
+
+  /** It covers the key, so that a summary of another log or offset does not pass. */
+  private static byte[] computeDigest(String key, byte[] frame, int frameBytes) {
+    byte[] content = (key + Digests.computeDigest(frame, 0, frameBytes)).getBytes(UTF_8);
+    return HexFormat.of().parseHex(Digests.computeDigest(content, 0, content.length));
+  }
+
+  private static void encodeIds(ArchivedIds ids, FieldWriter output) {
+    encodeRange(ids.range(), output);
+    output.putList(ids.gapRanges(), range -> encodeRange(range, output));
+    output.putLong(ids.lastEntry().epoch());
+    output.putLong(ids.lastEntry().offset());
+    output.putList(
+        ids.clients(),
+        client -> {
+          output.putClientId(ByteBuffer.wrap(client.clientId()));
+          output.putInt(client.bounds().length);
+          long previous = 0;
+          for (long bound : client.bounds()) {
+            output.putLong(bound - previous);
+            previous = bound;
+          }
+        });
+  }
+
+  private static ArchivedIds decodeIds(ByteBuffer input, boolean isExact) {
+    return new ArchivedIds(
+        decodeRange(input),
+        ObjectFooter.decodeList(input, () -> decodeRange(input)),
+        List.of(),
+        new LogPosition(input.getLong(), input.getLong()),
+        isExact,
+        ObjectFooter.decodeList(input, () -> decodeClient(input)));
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // Each client id wraps a whole array.
+  private static ArchivedIds.ClientIds decodeClient(ByteBuffer input) {
+    byte[] clientId = ObjectFooter.decodeClientId(input).array();
+    var bounds = new long[input.getInt()];
+    long bound = 0;
+    for (int index = 0; index < bounds.length; index++) {
+      bound += input.getLong();
+      bounds[index] = bound;
+    }
+    return new ArchivedIds.ClientIds(clientId, bounds);
+  }
+
+  private static void encodeRange(OffsetRange range, FieldWriter output) {
+    output.putLong(range.fromOffset());
+    output.putLong(range.toOffset());
+  }
+
+  private static OffsetRange decodeRange(ByteBuffer input) {
+    return new OffsetRange(input.getLong(), input.getLong());
+  }
+}

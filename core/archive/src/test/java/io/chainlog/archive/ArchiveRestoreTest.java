@@ -1,0 +1,134 @@
+package io.chainlog.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.chainlog.archive.format.IdSummary;
+import io.chainlog.archive.format.LogLocation;
+import io.chainlog.archive.read.ArchiveEnds;
+import io.chainlog.archive.read.ArchivedLog;
+import io.chainlog.archive.read.ArchivedRequestIds;
+import io.chainlog.archive.read.RestorePlanner;
+import io.chainlog.archive.read.ScanRange;
+import io.chainlog.archive.upload.LogExpiry;
+import io.chainlog.archive.upload.UploadJob;
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.archive.ArchivedIds;
+import io.chainlog.protocol.TopicNames;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** What a restore and an expiry read from the store. */
+class ArchiveRestoreTest extends ArchiveFixture {
+  @Test
+  void readsTheHighestIdsOfALongLogFromFewObjects() {
+    log.objectBytes = 2_000;
+    log.appendBatches(2_000);
+    log.uploadAll(store);
+    long readBytes = store.getReadByteCount();
+
+    List<ArchivedIds> parts = readAllIds(/* exact= */ false);
+
+    assertThat(store.getReadByteCount() - readBytes).isLessThan(readBytes / 20);
+    assertThat(
+            parts.stream()
+                .flatMap(ids -> ids.clients().stream())
+                .collect(
+                    Collectors.toMap(
+                        client -> new String(client.clientId(), UTF_8),
+                        ArchivedIds.ClientIds::getHighestId,
+                        Math::max)))
+        .isEqualTo(Map.of("client-0", 5997L, "client-1", 5998L, "client-2", 5999L));
+    assertAllIds();
+  }
+
+  @Test
+  void keepsTheIdsOfExpiredObjectsDespiteDamagedSummaries() {
+    log.objectBytes = 2_000;
+    log.appendBatches(300);
+    log.uploadAll(store);
+    log.trimOffset = log.getEndOffset() - 1;
+    String directory = IdSummary.formatDirectory(ModelLog.LOCATION, 1);
+    List<String> summaryKeys = store.listKeys(directory, "", 1000);
+    assertThat(summaryKeys).hasSizeGreaterThan(1);
+    replaceObject(summaryKeys.getLast(), bytes -> flipBit(bytes, 10));
+    long beforeMs = log.batches.get(280).getTimestampMs();
+
+    UploadJob job = log.createJob();
+    LogExpiry expiry = LogExpiry.planExpiry(store, job.topic(), job.log(), beforeMs);
+    expiry.keepRequestIds();
+    expiry.deleteObjects();
+
+    assertThat(expiry.getOffset())
+        .isBetween(800L, 840L)
+        .isEqualTo(listNames(1).getFirst().firstOffset());
+    assertThat(scanLog(ScanRange.ALL)).hasSize((int) (900 - expiry.getOffset()));
+    assertThat(listProblems()).isEmpty();
+    assertAllIds();
+    assertThatThrownBy(
+            () -> RestorePlanner.planLog(openLog(), log.batches.get(100).getTimestampMs()))
+        .hasMessageContaining("have expired");
+  }
+
+  @Test
+  void namesADamagedLastObjectUnlessTheRestoreEndsBeforeIt() {
+    log.appendBatches(100);
+    log.uploadAll(store);
+    String key = listNames(1).getLast().formatKey();
+    replaceObject(key, bytes -> flipBit(bytes, 20));
+
+    assertThatThrownBy(() -> RestorePlanner.planLog(openLog(), Long.MAX_VALUE))
+        .hasMessageContaining(key);
+    assertThat(RestorePlanner.planLog(openLog(), log.batches.get(5).getTimestampMs()).end())
+        .isEqualTo(new LogPosition(1, 15));
+  }
+
+  /** The copies of a compaction precede its trim, but the status can show the trim first. */
+  @Test
+  void restoresCheckpointsFromBeforeATrimWhoseCopiesAreNotArchived() {
+    log.topicName = TopicNames.CHECKPOINTS;
+    var location = new LogLocation(TopicNames.CHECKPOINTS, ModelLog.LOCATION.topicId(), 0);
+    log.appendBatches(10);
+    log.uploadAll(store);
+    log.appendBatches(1);
+    log.trimOffset = 30;
+    UploadJob job = log.createJob();
+    log.appendBatches(100);
+
+    log.runJob(store, job);
+
+    ArchivedLog archive = ArchivedLog.openHistory(store, location, 1);
+    assertThat(ArchiveEnds.findEnd(archive, List.of()).trimOffset()).isEqualTo(30);
+    store.deleteObject(archive.findLastName().formatKey());
+    assertThat(archive.findLastName().firstOffset()).isGreaterThanOrEqualTo(30);
+    assertThat(ArchiveEnds.findEnd(archive, List.of()).trimOffset()).isZero();
+  }
+
+  private void assertAllIds() {
+    assertThat(
+            readAllIds(/* exact= */ true).stream()
+                .flatMap(ids -> ids.clients().stream())
+                .flatMapToLong(client -> Arrays.stream(client.bounds()))
+                .distinct()
+                .sorted())
+        .isEqualTo(LongStream.range(0, log.getEndOffset()).boxed().toList());
+  }
+
+  private List<ArchivedIds> readAllIds(boolean exact) {
+    var parts = new ArrayList<ArchivedIds>();
+    for (long offset = log.getEndOffset();
+        offset > 0;
+        offset = parts.getLast().range().fromOffset()) {
+      parts.add(ArchivedRequestIds.readIds(openLog(), new OffsetRange(0, offset), exact));
+    }
+    assertThat(parts).allMatch(ids -> ids.corruptRanges().isEmpty());
+    return parts;
+  }
+}

@@ -1,0 +1,198 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.ArchiveSearch;
+import io.chainlog.cluster.ArchiveSettings;
+import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.RestoredTopic;
+import io.chainlog.cluster.archive.ArchiveReference;
+import io.chainlog.controller.planning.Placement;
+import io.chainlog.controller.state.ArchiveProgress;
+import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.DataLoss;
+import io.chainlog.controller.state.LogEditor;
+import io.chainlog.controller.state.LogRecord;
+import io.chainlog.controller.state.RestoreRecord;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Plans {@link AdminRequest.RestoreArchive}. Each log starts as an empty, fenced one that has lost
+ * everything after its archived end, so that {@link ArchiveRecovery} does the rest. Topics keep
+ * their ids and those of their logs, to which disk queues and checkpoints refer.
+ */
+final class ArchiveRestore {
+  private final ClusterState state;
+  private final Placement placement;
+  private final LongSupplier random;
+  private final long clusterTimeMs;
+  private final List<Change> changes = new ArrayList<>();
+  private final List<String> effects = new ArrayList<>();
+
+  ArchiveRestore(ClusterState state, Placement placement, LongSupplier random, long clusterTimeMs) {
+    this.state = state;
+    this.placement = placement;
+    this.random = random;
+    this.clusterTimeMs = clusterTimeMs;
+  }
+
+  AdminOutcome planRestore(AdminRequest.RestoreArchive request) {
+    List<RestoredTopic> topics = request.topics();
+    checkEmptyCluster();
+    checkTopics(topics);
+    RestoreRecord previous = state.getSettings().restore();
+    long knownOffset =
+        topics.stream().mapToLong(ArchiveRestore::findKnownOffset).reduce(0, Math::max);
+    long resumeOffset =
+        RestoreOffsets.computeResumeOffset(knownOffset, previous.minFirstOffset(), clusterTimeMs);
+    long knownEpoch =
+        topics.stream()
+            .flatMap(topic -> topic.logs().stream())
+            .mapToLong(RestoredTopic.RestoredLog::lastEpoch)
+            .reduce(previous.baseEpoch(), Math::max);
+    // Kafka consumers keep the epochs of entries that the archive missed.
+    long baseEpoch =
+        Math.max(
+            knownEpoch + Adoption.SKIPPED_NUMBER_COUNT,
+            RestoreOffsets.convertToSeconds(resumeOffset));
+    int lastLogId =
+        topics.stream().flatMap(topic -> topic.topic().logIds().stream()).reduce(0, Math::max);
+    RestoreRecord restore =
+        previous.editRecord(
+            next -> {
+              next.baseEpoch = baseEpoch;
+              next.minFirstOffset = resumeOffset;
+              // The restored checkpoints can refer to logs of topics that had no archive.
+              next.minLogId = Math.max(next.minLogId, lastLogId + Adoption.SKIPPED_LOG_ID_COUNT);
+            });
+    changes.add(new Change.PutSettings(state.getSettings().withRestore(restore)));
+    topics.forEach(topic -> restoreTopic(topic, baseEpoch, resumeOffset));
+    effects.add(
+        "New entries start at offset %d, above all that the former cluster can have assigned."
+            .formatted(resumeOffset));
+    effects.add(
+        "This cluster only reads the archive, and trims nothing, until chainlog archive resume.");
+    return AdminOutcome.createResult(request.preview(), changes, effects);
+  }
+
+  private void checkEmptyCluster() {
+    List<String> names =
+        Stream.concat(state.getTopics().stream(), state.createCatalog().deletedTopics().stream())
+            .map(TopicDescriptor::name)
+            .limit(10)
+            .toList();
+    if (!names.isEmpty()) {
+      throw AdminException.rejectState(
+          "a restore needs a cluster that has never had a topic, and this one has had %s; start all servers on empty directories, or run chainlog cluster start --logs 0"
+              .formatted(names));
+    }
+  }
+
+  private void checkTopics(List<RestoredTopic> topics) {
+    var namesByLogId = new HashMap<Integer, String>();
+    var names = new HashSet<String>();
+    for (RestoredTopic restored : topics) {
+      TopicDescriptor topic = restored.topic();
+      TopicOperations.checkRestoredTopic(topic, placement);
+      if (!names.add(topic.name()) || restored.logs().size() != topic.logIds().size()) {
+        throw AdminException.rejectArgument(
+            "topic '%s' must be listed once, with each of its logs".formatted(topic.name()));
+      }
+      for (int logId : topic.logIds()) {
+        String other = namesByLogId.put(logId, topic.name());
+        if (other != null) {
+          throw AdminException.rejectArgument(
+              "the topics '%s' and '%s' both have log id %d, so they are of different clusters; select with --topic"
+                  .formatted(other, topic.name(), logId));
+        }
+      }
+    }
+    AdminException.checkRange("log_count", namesByLogId.size(), 1, TopicOperations.MAX_LOGS);
+  }
+
+  private static long findKnownOffset(RestoredTopic restored) {
+    OffsetReservation reservation = restored.topic().reservation();
+    return restored.logs().stream()
+        .mapToLong(log -> log.end().offset())
+        .reduce(reservation == null ? 0 : reservation.endOffset(), Math::max);
+  }
+
+  private void restoreTopic(RestoredTopic restored, long baseEpoch, long resumeOffset) {
+    List<RestoredTopic.RestoredLog> logs = restored.logs();
+    var archive =
+        new ArchiveSettings(
+            ArchiveOperations.parseUrl(restored.url()),
+            random.getAsLong() >>> 11,
+            clusterTimeMs,
+            logs.stream()
+                .map(
+                    log ->
+                        log.end().offset() > 0
+                            ? log.startOffset()
+                            : restored.topic().getFirstOffset())
+                .toList(),
+            logs.stream().map(RestoredTopic.RestoredLog::expiredOffset).toList(),
+            /* readOnly= */ true);
+    TopicDescriptor topic =
+        restored
+            .topic()
+            .withArchive(archive)
+            .withReservation(
+                new OffsetReservation(restored.topic().getFirstOffset(), resumeOffset));
+    changes.add(new Change.PutTopic(topic));
+    // After a gap every checkpoint would count as lost. No client keeps an offset of that topic.
+    long gapEndOffset = ArchiveReference.isServed(topic) ? resumeOffset : 0;
+    for (int index = 0; index < logs.size(); index++) {
+      int logId = topic.logIds().get(index);
+      LogRecord log =
+          LogRecord.createLog(
+              topic.name(), index, logId, baseEpoch + 1, placement.placeChain(logId, topic));
+      changes.add(new Change.PutLog(fenceLog(topic, log, logs.get(index), gapEndOffset), null));
+    }
+    if (logs.stream().anyMatch(log -> log.startOffset() > topic.getFirstOffset())
+        && gapEndOffset > 0) {
+      effects.add(
+          "Topic %s was trimmed before its archive began. A retry of such an entry is refused if the archive has a later request of its client, and otherwise appended again."
+              .formatted(topic.name()));
+    }
+  }
+
+  private static LogRecord fenceLog(
+      TopicDescriptor topic, LogRecord log, RestoredTopic.RestoredLog restored, long gapEndOffset) {
+    long lossEpoch = log.chain().epoch() + 1;
+    long endOffset = restored.end().offset();
+    LogEditor editor =
+        log.editLog()
+            .fenceEpoch(0)
+            .setDataLosses(
+                List.of(
+                    new DataLoss(lossEpoch, restored.end(), List.of(), List.of(), gapEndOffset)))
+            .setArchive(
+                new ArchiveProgress(
+                    topic.archive().archiveId(),
+                    restored.historyId(),
+                    topic.archive().startOffsets().get(log.index()),
+                    "",
+                    0,
+                    "",
+                    false));
+    if (endOffset > 0) {
+      editor
+          .setArchiveSearch(
+              new ArchiveSearch(
+                  lossEpoch, OffsetRanges.createRanges(endOffset, Long.MAX_VALUE), endOffset))
+          .acceptLostRanges(
+              List.of(),
+              OffsetRanges.createRanges(topic.getFirstOffset(), restored.startOffset()),
+              0);
+    }
+    return editor.buildLog();
+  }
+}

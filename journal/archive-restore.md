@@ -1,0 +1,27 @@
+# Restore from the archive, and expiry
+
+## Problem
+
+The archive had every entry, but no command made a cluster from it, and nothing deleted objects. The targets: equal offsets, settings, checkpoints and deduplication,
+no copy of entries, no write by a drill, and appends within 60 s. A log of 13 months has 2 million objects. Figures are arithmetic unless the last section has them.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| The mechanism | A new import path in the store, or the recovery of a lost end (archive-adoption.md) | The latter. A restored log is an empty, fenced one with a lost end and a pinned search, so it survives crashes like any recovery. |
+| Ids for the first append | Whole blocks, as the refill did: all entries. Each object's id pages: 3 requests for each object, 55 hours at 30 ms. A snapshot of the client index: 4 to 30 GB. | Summaries. About every 16th object is followed by one with each client's highest id and the exact ids since the last. A head needs one summary and the objects after it. The exact ids follow, newest first. |
+| When to write a summary | Counting objects needs state, or two listings in each job. | The object's digest decides. The distance is geometric: above 160 objects once in 30,000. |
+| Epochs of trimmed entries | The refill finds each by a binary search: 1,000 failovers cost 18 minutes. | A restored log counts them as one. No replica from before exists to compare with. |
+| A drill | A second URL for writes needs readers that span two stores. Reusing `set-archive` lets routine automation take production's archive over. | The same URL, read-only until `archive resume`, which also refuses an archive that has grown since the restore. |
+| The cluster id | Keeping it spares a restart of clients, but a drill would then accept production's clients. | A new one. Topic ids and log ids stay, because queues and checkpoints refer to them. |
+| The checkpoints' end | After a gap, the client treats every checkpoint as lost. | No gap in that topic. The cost: after `--until`, its next history conflicts with the old one, and the next restore needs `--newest-history`. |
+| Expiry and ids | The design kept separate id runs, but ids are inside the objects. | The expiry first completes the summaries up to its new start. |
+| Nodes that learn of an expiry late | A wait before the deletions is a guess. | A node that misses an object looks for the expiry's marker, and answers `UNAVAILABLE` instead of `ARCHIVE_CORRUPT`. |
+| Billing a lost event twice | Only the reader knows what it has processed. | `BillingReader` stores client id and request id with each charge. A Kafka consumer cannot see them. |
+
+## Wrong guesses
+
+- I left the restored log's three members in its first epoch. The controllers then took an empty one for complete, and a handover made it head before it had aligned: the log was empty. One of 30 seeds found it.
+- The footer's trim offset was not a safe start for checkpoints. An object could end before the copies of the compaction whose trim it recorded. Only an object that reaches the log's end records it now.
+- A replica asked for ids up to the start of a gap, where no summary ends, and the objects there had expired. Four of 30 seeds found it.

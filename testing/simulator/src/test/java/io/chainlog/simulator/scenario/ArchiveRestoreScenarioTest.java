@@ -1,0 +1,252 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.archive.read.ArchivedRequestIds;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.invariant.CommittedEntry;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Every server is lost, and an empty cluster is restored from the archive. */
+class ArchiveRestoreScenarioTest extends ArchivedScenario {
+  private static final long ALL_ENTRIES = Long.MAX_VALUE;
+
+  @RepeatedTest(3)
+  void restoresTheArchivedEntriesAndAssignsNoLostOffsetAgain() {
+    archiveAndTrim(10);
+    restartNode(nodeA);
+    archiveEntries(10);
+    archive.stopArchiving();
+    appendEntries(5);
+
+    restoreCluster(ALL_ENTRIES);
+
+    assertThat(log.getEntries()).hasSize(23);
+    assertRestoredLog();
+    assertThat(appendEntry(24)).isGreaterThan(OffsetReservation.UNKNOWN_OFFSET_COUNT);
+    getMembers().forEach(node -> assertThat(getReplica(node).getStartOffset()).isEqualTo(22));
+    resumeAndCheckArchive();
+  }
+
+  @RepeatedTest(3)
+  void restoresAnEarlierTimeAndThenTheRestoredCluster() {
+    appendEntries(5);
+    runFor(5);
+    appendEntries(5);
+    restartNode(nodeA);
+    archiveAndTrim(10);
+
+    restoreCluster(log.getEntry(8).batch().getTimestampMs());
+    assertThat(log.getEntries()).hasSize(8);
+    assertRestoredLog();
+    assertThat(appendEntry(8)).isGreaterThan(OffsetReservation.UNKNOWN_OFFSET_COUNT);
+    resumeAndCheckArchive();
+
+    runFor(10_000);
+    restoreCluster(ALL_ENTRIES);
+    assertRestoredLog();
+    assertThat(appendEntry(9)).isEqualTo(log.getCommitOffset() - 1);
+    resumeAndCheckArchive();
+  }
+
+  @RepeatedTest(3)
+  void restoresALogWithoutEntries() {
+    archiveEntries(5);
+
+    restoreCluster(1);
+
+    assertThat(appendEntry(0)).isGreaterThan(OffsetReservation.UNKNOWN_OFFSET_COUNT);
+    resumeAndCheckArchive();
+  }
+
+  @RepeatedTest(3)
+  void leavesTheArchiveUnchangedInADrill() {
+    archiveAndTrim(10);
+    restoreCluster(ALL_ENTRIES);
+    archive.setTrimming(true);
+
+    appendEntries(10);
+    runFor(10_000);
+
+    var expiry = new AdminRequest.ExpireArchive(Operator.TOPIC, 0, List.of(5L), false);
+    for (AdminRequest request :
+        List.of(
+            expiry, new AdminRequest.SetArchive(Operator.TOPIC, "s3://simulated", true, false))) {
+      assertThat(sendAdminRequest(request)).asString().contains("only reads it");
+    }
+    assertThat(log.getTrimOffset()).isEqualTo(12);
+  }
+
+  @RepeatedTest(3)
+  void restoresRequestIdsFromASummaryAndTheObjectsAfterIt() {
+
+    do {
+
+      archiveEntries(2);
+    } while (ArchivedRequestIds.findSummary(archive.openLog(0), Long.MAX_VALUE) == null);
+    archiveEntries(2);
+
+    restoreCluster(ALL_ENTRIES);
+
+    assertRestoredLog();
+  }
+
+  @RepeatedTest(3)
+  void keepsTheIdsOfExpiredEntriesThroughARestore() {
+    archiveEntries(10);
+    runFor(5);
+    archiveEntries(10);
+    archiveAndTrim(10);
+    long beforeMs = log.getEntry(13).batch().getTimestampMs();
+    String firstKey = findObjectKey(0);
+    runFor(1_000);
+
+    archive.expireEntries(beforeMs, this::commitRequest);
+
+    assertThat(cluster.getBucket().getStore().readSuffix(firstKey, 1)).isNull();
+    assertExpiredBelow(13);
+    restoreCluster(ALL_ENTRIES);
+    assertRestoredLog();
+    assertExpiredBelow(13);
+    resumeAndCheckArchive();
+  }
+
+  @RepeatedTest(3)
+  void expiresNoEntryThatAReplicaMayNeed() {
+    archiveAndTrim(10);
+    archiveEntries(10);
+    archiveEntries(10);
+
+    archive.expireEntries(Long.MAX_VALUE, this::commitRequest);
+
+    assertThat(log.getExpiredOffset()).isLessThan(log.getTrimOffset());
+    long archiveId =
+        ((AdminResponse.Topics) sendAdminRequest(new AdminRequest.ListTopics()))
+            .topics()
+            .getFirst()
+            .archive()
+            .archiveId();
+    assertThat(
+            sendAdminRequest(
+                new AdminRequest.ExpireArchive(Operator.TOPIC, archiveId, List.of(23L), false)))
+        .asString()
+        .contains("is trimmed only to offset 12");
+  }
+
+  /** Servers crash during restores and expiries, and the store fails. */
+  @RepeatedTest(SEED_COUNT)
+  void restoresAndExpiresRepeatedlyDuringFaults() {
+    archive.setTrimming(true);
+    archiveEntries(1);
+    for (int round = 0; round < 2; round++) {
+      for (int count = loop.getRandom().nextInt(1, 12); count > 0; count--) {
+        appendEntries(loop.getRandom().nextInt(1, 10));
+        runFor(loop.getRandom().nextInt(1_500));
+        if (loop.drawChance(0.3)) {
+          archiveEntries(1);
+          // The command is killed in half of the cases, before it has seen the commit.
+          archive.expireEntries(
+              drawTimestampMs(), request -> commitRequest(request) && loop.drawChance(0.5));
+        }
+        if (loop.drawChance(0.2)) {
+          restartNode(loop.drawElement(cluster.getNodes()));
+        }
+      }
+      AdminRequest restore =
+          destroyCluster(loop.drawChance(0.5) ? ALL_ENTRIES : drawTimestampMs() + 1);
+      assertThat(commitRequest(restore)).isTrue();
+      operator.setRepairsLogs(true);
+      cluster.getBucket().setFailureProbability(0.3);
+      for (int count = loop.getRandom().nextInt(6); count > 0; count--) {
+        runFor(loop.drawLogUniform(1, 2_000));
+        SimulatedNode node = loop.drawElement(cluster.getNodes());
+        node.losePower();
+        client.closeConnection(node);
+        runFor(loop.drawLogUniform(1, 2_000));
+        node.startProcess();
+        if (loop.drawChance(0.2)) {
+          cluster.getConsensus().electOtherLeader();
+        }
+      }
+      cluster.getBucket().setFailureProbability(0);
+      assertRestoredLog();
+      resumeAndCheckArchive();
+    }
+  }
+
+  private long drawTimestampMs() {
+    List<CommittedEntry> entries =
+        log.getEntries().stream().filter(entry -> !log.isRemoved(entry)).toList();
+    return loop.drawElement(entries).batch().getTimestampMs();
+  }
+
+  private boolean commitRequest(AdminRequest request) {
+    return sendAdminRequest(request) instanceof AdminResponse.Result;
+  }
+
+  private AdminRequest destroyCluster(long untilMs) {
+    archive.stopArchiving();
+    operator.setCreatesTopic(false);
+    runFor(1_000);
+    log.recordLossOfReplicas(new OffsetRange(0, log.getCommitOffset()));
+    cluster.replaceCluster();
+    cluster.getNodes().forEach(client::closeConnection);
+    runFor(5_000);
+    return archive.planRestore(untilMs);
+  }
+
+  private void restoreCluster(long untilMs) {
+    assertThat(sendAdminRequest(destroyCluster(untilMs))).isInstanceOf(AdminResponse.Result.class);
+  }
+
+  /** The invariants compare every answer with the reference log. */
+  private void assertRestoredLog() {
+    List<CommittedEntry> entries = List.copyOf(log.getEntries());
+    assertThat(appendEntry(createRequestId()))
+        .isGreaterThan(OffsetReservation.UNKNOWN_OFFSET_COUNT);
+    assertRecovery();
+    SimulatedNode tail = getMembers().getLast();
+    for (CommittedEntry entry : entries) {
+      if (log.isRemoved(entry)) {
+        long commitOffset = log.getCommitOffset();
+        waitForResponse(sendAppend(getMembers().getFirst(), entry.key().requestId()));
+        assertThat(log.getCommitOffset()).isEqualTo(commitOffset);
+      } else {
+        assertThat(appendEntry(entry.key().requestId())).isEqualTo(entry.offset());
+        assertThat(readOffset(tail, entry.offset())).isInstanceOf(Response.Entries.class);
+      }
+    }
+  }
+
+  private void assertExpiredBelow(long offset) {
+    runFor(1_000);
+    SimulatedNode head = getMembers().getFirst();
+    assertThat(((Response.OffsetRange) waitForResponse(queryOffsetRange(head))).startOffset())
+        .isEqualTo(offset);
+    assertThat(((Response.Refused) readOffset(head, offset - 1)).code())
+        .isEqualTo(ErrorCode.OFFSET_TRIMMED);
+    assertThat(((Response.Refused) waitForResponse(sendAppend(head, offset - 1))).code())
+        .isEqualTo(ErrorCode.REQUEST_EXPIRED);
+    assertThat(appendEntry(offset)).isEqualTo(offset);
+  }
+
+  private Response readOffset(SimulatedNode node, long offset) {
+    return waitForResponse(
+        client.sendRequest(node, id -> new Request.Read(id, LOG_ID, offset, 1, 1000)));
+  }
+
+  private void resumeAndCheckArchive() {
+    assertThat(commitRequest(archive.resumeArchive())).isTrue();
+    archiveEntries(3);
+    archive.checkArchive();
+  }
+}
