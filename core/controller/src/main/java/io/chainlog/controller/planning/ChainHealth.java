@@ -4,6 +4,7 @@ import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.Suspicion.Slowness;
 import io.chainlog.controller.state.CopyTarget;
 import io.chainlog.controller.state.ReplicaMove;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Predicate;
@@ -25,6 +26,9 @@ public final class ChainHealth {
   private final ChainView view;
   private final SortedMap<String, String> failures;
   private final List<ReplicaView> workingMembers;
+
+  /** One decision asks for each dozens of times. */
+  private final IdentityHashMap<ReplicaView, RemovalPlan> removalPlans = new IdentityHashMap<>(4);
 
   public ChainHealth(ChainView view) {
     this(view, FailureDetector.findFailures(view));
@@ -63,6 +67,15 @@ public final class ChainHealth {
   }
 
   public RemovalPlan getRemovalPlan(ReplicaView replica) {
+    RemovalPlan plan = removalPlans.get(replica);
+    if (plan == null) {
+      plan = planRemoval(replica);
+      removalPlans.put(replica, plan);
+    }
+    return plan;
+  }
+
+  private RemovalPlan planRemoval(ReplicaView replica) {
     NodeView node = replica.node();
     ReplicaMove move = view.log().move();
     if (node.isStopping()) {

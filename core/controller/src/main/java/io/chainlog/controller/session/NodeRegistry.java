@@ -239,7 +239,7 @@ public final class NodeRegistry {
     if (session.isOutdated(connection, poll)) {
       return;
     }
-    session.recordPoll(connection, poll, nowMs, needsNoDecision ? _ -> {} : changedLogs);
+    session.recordPoll(connection, poll, state, nowMs, needsNoDecision ? _ -> {} : changedLogs);
     // A process that registered before the cluster version had sites registers again.
     String site = state.getClusterVersion() >= ClusterVersion.RELEASE_1_2 ? poll.site() : "";
     if (node == null

@@ -5,9 +5,12 @@ import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.controller.planning.Timeouts;
+import io.chainlog.controller.state.ClusterState;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows about one process from its polls. */
@@ -43,8 +46,12 @@ final class NodeSession {
         || (next.sequence() == poll.sequence() && usesConnection(source));
   }
 
-  /** Records a poll, and passes each log that may need a decision to {@code changedLogs}. */
-  void recordPoll(PollConnection source, Poll next, long nowMs, IntConsumer changedLogs) {
+  /**
+   * Records a poll, and passes each log that may need a decision to {@code changedLogs}. A
+   * suspicion concerns only the logs that its suspect holds in {@code state}.
+   */
+  void recordPoll(
+      PollConnection source, Poll next, ClusterState state, long nowMs, IntConsumer changedLogs) {
     boolean wasSilent = connection == null || measureTimeSinceLastPollMs(nowMs) >= Timeouts.LIVE_MS;
     boolean hasChanged =
         wasSilent
@@ -59,8 +66,8 @@ final class NodeSession {
       source.setResponder(responder);
     }
     // Only a failure changes an idle log, and a node may have thousands of those.
-    hasChanged |= next.suspicions().stream().anyMatch(this::isNewFailure);
-    boolean affectsBusyLogs = !next.suspicions().equals(poll.suspicions());
+    List<Suspicion> newFailures = next.suspicions().stream().filter(this::isNewFailure).toList();
+    List<Suspicion> changedSuspicions = listDifferences(poll.suspicions(), next.suspicions());
     // A process that gets no replies learns no epoch and loses its majority, like a silent one.
     if (next.leaderContact() || nowMs - pollArrivalMs >= Timeouts.LIVE_MS) {
       pollTimeMs = nowMs;
@@ -74,12 +81,29 @@ final class NodeSession {
       if (tracker == null
           || tracker.recordReport(report, nowMs)
           || hasChanged
-          || (affectsBusyLogs && report.activity().busy())) {
+          || hasSuspectHolder(
+              state, report.logId(), report.activity().busy() ? changedSuspicions : newFailures)) {
         changedLogs.accept(report.logId());
       }
       replicas.put(report.logId(), tracker != null ? tracker : new ReplicaTracker(report, nowMs));
     }
     previous.keySet().forEach(changedLogs::accept);
+  }
+
+  private static List<Suspicion> listDifferences(List<Suspicion> first, List<Suspicion> second) {
+    return Stream.concat(
+            first.stream().filter(suspicion -> !second.contains(suspicion)),
+            second.stream().filter(suspicion -> !first.contains(suspicion)))
+        .toList();
+  }
+
+  private static boolean hasSuspectHolder(
+      ClusterState state, int logId, List<Suspicion> suspicions) {
+    return !suspicions.isEmpty()
+        && state.hasLog(logId)
+        && suspicions.stream()
+            .map(suspicion -> suspicion.suspect().nodeId())
+            .anyMatch(state.getLog(logId).chain().holders()::contains);
   }
 
   private boolean isNewFailure(Suspicion suspicion) {
