@@ -25,11 +25,14 @@ import java.util.function.Consumer;
 public final class DiskQueue implements Closeable {
   private final EventJournal journal;
   private final QueueSender sender;
-
+  private final GroupCommitter committer;
   private final RefusedEvents refusedEvents;
   private final DamageReports damageReports;
 
-  /** Guarded by itself, so that request ids increase in the order of the journal. */
+  /**
+   * Used only under the lock of {@code committer}, so that request ids increase in the order of the
+   * journal.
+   */
   private final RequestIdBlock requestIds = new RequestIdBlock(new SecureRandom());
 
   private DiskQueue(
@@ -41,6 +44,7 @@ public final class DiskQueue implements Closeable {
     this.refusedEvents = refusedEvents;
     this.journal = journal;
     this.sender = sender;
+    committer = new GroupCommitter(entries -> storeEvents(entries, /* isRepeated= */ false));
   }
 
   /**
@@ -102,7 +106,8 @@ public final class DiskQueue implements Closeable {
   }
 
   /**
-   * Returns the event's request id once the event is synced to the local disk.
+   * Returns the event's request id once the event is synced to the local disk. Concurrent calls
+   * share their syncs.
    *
    * @throws ChainlogException if the queue is full or the payload exceeds the protocol's limit
    * @throws IOException if the disk failed; the event may still be sent after the queue is reopened
@@ -117,9 +122,7 @@ public final class DiskQueue implements Closeable {
       throw new IllegalArgumentException(
           "the queue chooses the request id, got requestId=" + entry.requestId());
     }
-    synchronized (requestIds) {
-      return storeEvent(requestIds.assignRequestId(entry), /* isRepeated= */ false);
-    }
+    return committer.commitEvent(() -> requestIds.assignRequestId(entry)).requestId();
   }
 
   /**
@@ -166,7 +169,7 @@ public final class DiskQueue implements Closeable {
     NewEntry resent =
         event.errorCode().isRequestIdRetired() ? RequestIdBlock.assignAlternateId(entry) : entry;
     refusedEvents.resendEvent(
-        original.requestId(), () -> storeEvent(resent, /* isRepeated= */ true));
+        original.requestId(), () -> storeEvents(List.of(resent), /* isRepeated= */ true));
     sender.signalChange();
     return resent.requestId();
   }
@@ -199,10 +202,10 @@ public final class DiskQueue implements Closeable {
     journal.close();
   }
 
-  private long storeEvent(NewEntry entry, boolean isRepeated) throws IOException {
+  private int storeEvents(List<NewEntry> entries, boolean isRepeated) throws IOException {
     sender.checkRunning();
-    journal.appendEvent(entry, isRepeated);
+    int storedCount = journal.appendEvents(entries, isRepeated);
     sender.signalChange();
-    return entry.requestId();
+    return storedCount;
   }
 }

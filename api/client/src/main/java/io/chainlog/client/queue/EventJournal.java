@@ -36,8 +36,9 @@ import org.slf4j.LoggerFactory;
  * counts of segments, and {@code appendLock} their end, so that reading never waits for an append's
  * sync.
  *
- * <p>The position of a complete record is never used again: each start writes to a new segment
- * after the last record of the previous one, and the newest segment is never deleted or rewritten.
+ * <p>The position of a record that may have been sent is never used again: each start writes to a
+ * new segment after the last record of the previous one, and the newest segment is never deleted or
+ * rewritten.
  *
  * <p>An append is confirmed once its record and then its count in the {@link SegmentManifest} are
  * synced. With one sync for both, a corrupt last record could not be told from a torn one.
@@ -180,27 +181,69 @@ final class EventJournal implements Closeable {
     return event.position() < openPosition || repeatedPositions.contains(event.position());
   }
 
-  /** Returns once the event is synced. {@code isRepeated} says that its request id is not new. */
-  void appendEvent(NewEntry entry, boolean isRepeated) throws IOException {
+  /**
+   * Stores a prefix of {@code entries} with one write, and returns its length once it is synced.
+   * {@code isRepeated} says that the only entry's request id is not new.
+   */
+  int appendEvents(List<NewEntry> entries, boolean isRepeated) throws IOException {
     synchronized (appendLock) {
       checkOpen();
       if (hasWriteFailed) {
         throw new IOException("queue directory=" + directory + " must be reopened after a failure");
       }
       long position = endPosition;
-      byte[] record = QueuedEvent.encodeEvent(position, entry);
-      if (pendingBytes.get() + record.length > maxBytes) {
+      byte[] first = QueuedEvent.encodeEvent(position, entries.get(0));
+      long freeBytes = maxBytes - pendingBytes.get();
+      if (first.length > freeBytes) {
         throw new ChainlogException(
             ErrorCode.DISK_FULL,
             "queue directory=%s is at its limit, maxBytes=%d".formatted(directory, maxBytes));
       }
-      DiskOperation append = () -> appendRecord(record, position, isRepeated);
+      List<byte[]> records =
+          encodeGroup(first, entries, position, Math.min(freeBytes, SEGMENT_BYTES));
+      byte[] bytes = concatenateRecords(records);
+      DiskOperation append = () -> appendRecord(bytes, position, isRepeated);
       if (isRepeated) {
-        reserve.runResend(record.length, append);
+        reserve.runResend(bytes.length, append);
       } else {
         reserve.runAppend(append);
       }
+      return records.size();
     }
+  }
+
+  /** Returns {@code first}, and the records of the further entries while they are valid and fit. */
+  private static List<byte[]> encodeGroup(
+      byte[] first, List<NewEntry> entries, long position, long maxGroupBytes) {
+    var records = new ArrayList<>(List.of(first));
+    long byteCount = first.length;
+    for (NewEntry entry : entries.subList(1, entries.size())) {
+      if (byteCount + entry.payload().length > maxGroupBytes) {
+        break;
+      }
+      byte[] record;
+      try {
+        record = QueuedEvent.encodeEvent(position + byteCount, entry);
+      } catch (IllegalArgumentException | ChainlogException e) {
+        break; // Its caller gets the exception when it is the first of a group.
+      }
+      byteCount += record.length;
+      if (byteCount > maxGroupBytes) {
+        break;
+      }
+      records.add(record);
+    }
+    return records;
+  }
+
+  private static byte[] concatenateRecords(List<byte[]> records) {
+    if (records.size() == 1) {
+      return records.get(0);
+    }
+    ByteBuffer bytes =
+        ByteBuffer.allocate(records.stream().mapToInt(record -> record.length).sum());
+    records.forEach(bytes::put);
+    return bytes.array();
   }
 
   private void appendRecord(byte[] record, long position, boolean isRepeated) throws IOException {

@@ -28,7 +28,7 @@ final class SegmentRecovery {
         boolean isContiguous = nextBase != null && nextBase > directory.getContiguousPosition();
         manifest.setByteCount(base, isContiguous ? nextBase - base : fileBytes);
       } else if (fileBytes > confirmedBytes) {
-        long byteCount = Math.max(confirmedBytes, findEndOfRecords(directory, base, fileBytes));
+        long byteCount = findEndOfRecords(directory, base, confirmedBytes, base == bases.last());
         directory.truncateSegment(base, byteCount);
         manifest.setByteCount(base, byteCount);
       }
@@ -42,12 +42,23 @@ final class SegmentRecovery {
     }
   }
 
-  /** A complete record is kept even if it was not confirmed. */
-  private static int findEndOfRecords(QueueDirectory directory, long base, long fileBytes)
+  /**
+   * A complete record is kept even if it was not confirmed, unless it follows a torn record of the
+   * same write. Only the newest segment is appended to; another exceeds its count before a rewrite.
+   */
+  private static long findEndOfRecords(
+      QueueDirectory directory, long base, long confirmedBytes, boolean isNewest)
       throws IOException {
-    var endIndex = new int[1];
-    new SegmentContent(directory.readSegment(base, 0, fileBytes), fileBytes, base, Long.MAX_VALUE)
-        .decodeEvents(range -> {}, (event, index) -> endIndex[0] = index + event.byteCount());
+    var endIndex = new long[] {confirmedBytes};
+    byte[] bytes = directory.readSegment(base, 0, Long.MAX_VALUE);
+    new SegmentContent(bytes, bytes.length, base, Long.MAX_VALUE)
+        .decodeEvents(
+            range -> {},
+            (event, index) -> {
+              if (!isNewest || index <= endIndex[0]) {
+                endIndex[0] = Math.max(endIndex[0], (long) index + event.byteCount());
+              }
+            });
     return endIndex[0];
   }
 }

@@ -129,6 +129,27 @@ class QueueDamageTest {
     }
   }
 
+  /** A disk may store the later sectors of one write, and not the earlier ones. */
+  @Test
+  void dropsTheRecordsAfterATornOneOfTheSameWrite() throws Exception {
+    enqueueOffline("a");
+    Path segment = listSegments().get(0);
+    long position = parseBase(segment) + Files.size(segment);
+    for (String payload : List.of("whole", "torn", "later")) {
+      byte[] record =
+          QueuedEvent.encodeEvent(
+              position, NewEntry.of(LOG, payload.getBytes(UTF_8)).withRequestId(position));
+      position += record.length;
+      Files.write(
+          segment,
+          payload.equals("torn") ? new byte[record.length] : record,
+          StandardOpenOption.APPEND);
+    }
+    enqueueOffline("b");
+
+    assertThat(drainQueue()).isEqualTo(new Outcome(List.of("a", "whole", "b"), List.of(), false));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 4, 12, 15, 25, 33})
   void skipsOnlyTheCorruptEventAndKeepsItsBytes(int byteIndex) throws Exception {
