@@ -6,6 +6,7 @@ import io.chainlog.transport.security.AuthenticationException.Reason;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.ImmediateExecutor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -28,11 +31,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SecurityContext implements AutoCloseable {
   private static final long RELOAD_INTERVAL_MS = 1000;
+  private static final int MAX_HANDSHAKE_THREAD_COUNT = 8;
 
   private final SecurityConfig config;
   private final ScheduledExecutorService reloadExecutor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("security-reload").daemon().factory());
+
+  /** The key exchange and the signature would take most of an HTTP listener's only thread. */
+  private final ExecutorService httpHandshakeExecutor =
+      Executors.newFixedThreadPool(
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_HANDSHAKE_THREAD_COUNT),
+          Thread.ofPlatform().name("http-handshake-", 0).daemon().factory());
+
   private final @Nullable MemberDirectory member;
   private final EventCounts<Reason> failures = new EventCounts<>(Reason.class);
   private final CredentialExpiryTracker expiryTracker = new CredentialExpiryTracker();
@@ -106,7 +117,7 @@ public final class SecurityContext implements AutoCloseable {
   }
 
   public void addHttpServerTls(Channel channel) {
-    addTls(channel, current -> current.httpServerTls);
+    addTls(channel, current -> current.httpServerTls, httpHandshakeExecutor);
   }
 
   public void addMemberServerTls(Channel channel) {
@@ -229,11 +240,20 @@ public final class SecurityContext implements AutoCloseable {
   @Override
   public void close() {
     reloadExecutor.shutdownNow();
+    httpHandshakeExecutor.shutdownNow();
   }
 
   private void addTls(Channel channel, Function<TlsMaterial, SslContext> selectContext) {
+    addTls(channel, selectContext, ImmediateExecutor.INSTANCE);
+  }
+
+  private void addTls(
+      Channel channel,
+      Function<TlsMaterial, SslContext> selectContext,
+      Executor handshakeExecutor) {
     if (member != null) {
-      SslHandler handler = selectContext.apply(member.getTls()).newHandler(channel.alloc());
+      SslHandler handler =
+          selectContext.apply(member.getTls()).newHandler(channel.alloc(), handshakeExecutor);
       // By default a closed connection with a full socket keeps its buffers and stays active for
       // 3 s. The value 0 would disable the timeout.
       handler.setCloseNotifyFlushTimeoutMillis(1);
