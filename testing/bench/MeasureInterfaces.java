@@ -143,19 +143,21 @@ final class MeasureInterfaces {
   /** A batch has 1 MB of payloads, or 10,000 entries. */
   String measureBatches(String clientId, int payloadBytes) throws Exception {
     int entryCount = Math.clamp(1_000_000 / payloadBytes, 1, 10_000);
-    byte[] body =
-        IntStream.range(0, entryCount)
-            .mapToObj(
-                ("{\"request_id\":%d,\"payload\":\"" + "x".repeat(payloadBytes) + "\"}\n")::formatted)
-            .collect(Collectors.joining())
-            .getBytes(StandardCharsets.UTF_8);
     var operations = new ArrayList<Operation>();
+    String lineEnd = ",\"payload\":\"" + "x".repeat(payloadBytes) + "\"}\n";
     for (int caller = 0; caller < BATCH_CALLER_COUNT; caller++) {
       // Each client has one thread for all its connections.
       HttpClient http = clients.createHttpClient();
-      String target = "default/append-batch?log=0&client_id=%s-%d-".formatted(clientId, caller);
+      String target = "default/append-batch?log=0&client_id=%s-%d".formatted(clientId, caller);
       operations.add(
-          index -> clients.postBody(http, token, 0, target + index, body).join() ? entryCount : 0);
+          index -> {
+            var body = new StringBuilder(entryCount * (lineEnd.length() + 30));
+            for (int line = 0; line < entryCount; line++) {
+              body.append("{\"request_id\":").append(index * entryCount + line).append(lineEnd);
+            }
+            byte[] bytes = body.toString().getBytes(StandardCharsets.UTF_8);
+            return clients.postBody(http, token, 0, target, bytes).join() ? entryCount : 0;
+          });
     }
     return measureRate(operations);
   }

@@ -20,10 +20,8 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -150,34 +148,37 @@ public final class AppendEndpoints {
   /** Runs on the client's thread, where a refusal for lack of buffer space is seen at once. */
   private static CompletableFuture<List<AppendResult>> submitEntries(
       ChainlogClient client, List<NewEntry> entries) {
-    var results = new ArrayList<CompletableFuture<AppendResult>>(entries.size());
+    var results = new BatchResults(entries.size());
     ChainlogException refusal = null;
-    for (NewEntry entry : entries) {
-      CompletableFuture<AppendResult> result =
-          refusal == null
-              ? client.append(entry)
-              : CompletableFuture.completedFuture(
-                  AppendResult.createRefusal(entry.requestId(), refusal));
+    for (int index = 0; index < entries.size(); index++) {
+      NewEntry entry = entries.get(index);
+      int resultIndex = index;
+      if (refusal != null) {
+        results.setResult(index, AppendResult.createRefusal(entry.requestId(), refusal));
+        continue;
+      }
+      client.append(entry, result -> results.setResult(resultIndex, result));
       // The client accepts appends after an immediate refusal. They would precede its retry (P7).
-      ErrorCode code = refusal == null && result.isDone() ? result.join().errorCode() : null;
-      if (code != null) {
+      AppendResult result = results.findResult(index);
+      ErrorCode code = result == null ? null : result.errorCode();
+      if (result != null && code != null) {
         refusal =
             new ChainlogException(
                 code.isRetryable() ? code : ErrorCode.PREDECESSOR_MISSING,
                 "request_id=%d, earlier in the batch, was refused: %s"
-                    .formatted(entry.requestId(), result.join().message()));
+                    .formatted(entry.requestId(), result.message()));
       }
-      results.add(result);
     }
-    return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
-        .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+    return results.getCompletion();
   }
 
   private static void sendResults(
       HttpExchange exchange, RelayedSender sender, String clientId, List<AppendResult> results) {
-    ByteBuf content = exchange.allocateBuffer();
-    for (AppendResult result : results) {
-      Json.writeLine(content, json -> writeResult(json, clientId, result));
+    ByteBuf content = exchange.allocateBuffer().ensureWritable(results.size() * RESULT_BYTES);
+    try (JsonGenerator json = Json.createGenerator(content)) {
+      for (AppendResult result : results) {
+        Json.writeLine(json, _ -> writeResult(json, clientId, result));
+      }
     }
     // Lines that an earlier one has ended must not make a permanent refusal look temporary.
     HttpResponseStatus status =
@@ -261,7 +262,13 @@ public final class AppendEndpoints {
   }
 
   private static void writeResult(JsonGenerator json, String clientId, AppendResult result) {
-    json.writeStringProperty("status", result.status().name().toLowerCase(Locale.ROOT));
+    json.writeStringProperty(
+        "status",
+        switch (result.status()) {
+          case ACKNOWLEDGED -> "acknowledged";
+          case REFUSED -> "refused";
+          case UNKNOWN -> "unknown";
+        });
     json.writeStringProperty("client_id", clientId);
     Json.writeRequestId(json, result.requestId());
     if (result.logIndex() >= 0) {

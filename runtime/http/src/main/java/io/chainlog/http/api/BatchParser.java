@@ -138,7 +138,7 @@ final class BatchParser {
 
   /** Reads text, or Base64 if the field's name says so. */
   private static byte[] readBytes(JsonParser parser) {
-    checkToken(parser, JsonToken.VALUE_STRING, parser.currentName() + " must be a string");
+    checkString(parser);
     return parser.currentName().endsWith("_base64") ? parser.getBinaryValue() : readText(parser);
   }
 
@@ -148,7 +148,7 @@ final class BatchParser {
   }
 
   private static byte[] readText(JsonParser parser) {
-    checkToken(parser, JsonToken.VALUE_STRING, parser.currentName() + " must be a string");
+    checkString(parser);
     String text = parser.getString();
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     // Encoding replaces an unpaired surrogate, which would change the payload silently.
@@ -156,6 +156,12 @@ final class BatchParser {
       throw HttpError.createInvalidArgument(parser.currentName() + " has an unpaired surrogate");
     }
     return bytes;
+  }
+
+  private static void checkString(JsonParser parser) {
+    if (parser.currentToken() != JsonToken.VALUE_STRING) {
+      throw HttpError.createInvalidArgument(parser.currentName() + " must be a string");
+    }
   }
 
   private static void checkToken(JsonParser parser, JsonToken expected, String message) {
