@@ -22,6 +22,12 @@ import java.util.function.Consumer;
  * while that client has a lookup in progress. Both keep each client's order of arrival.
  */
 public final class AppendPipeline {
+  /**
+   * One flush shortens the queue by at most this many appends, so the chain transfers and syncs the
+   * oldest of a backlog while the head admits the others.
+   */
+  private static final int BACKLOG_SLICE_COUNT = 256;
+
   private final AppendServices services;
   private final AppendSequencer sequencer;
   private final AppendAdmission admission;
@@ -37,6 +43,9 @@ public final class AppendPipeline {
 
   private boolean outOfSpace;
   private long sealNanos;
+
+  /** The appends that have joined {@code waiting} since the last flush. */
+  private int arrivalCount;
 
   public AppendPipeline(AppendServices services, MemberRole role) {
     this.services = services;
@@ -130,6 +139,7 @@ public final class AppendPipeline {
       clientQueues.dispatchAppend(held);
     } else {
       waiting.addAppend(held, nowNanos);
+      arrivalCount++;
     }
   }
 
@@ -179,7 +189,13 @@ public final class AppendPipeline {
     while (clientQueues.hasReadyClient() && canAdmit()) {
       clientQueues.resumeReadyClient();
     }
+    int allowedCount = BACKLOG_SLICE_COUNT + arrivalCount;
+    arrivalCount = 0;
     while (!waiting.isEmpty() && canAdmit()) {
+      if (allowedCount-- == 0) {
+        services.scheduler().schedule(0, services.flushRequester());
+        break;
+      }
       HeldAppend held = waiting.pollAppend(sequencer.getBulkWindow()::hasCapacity);
       if (held == null) {
         break;

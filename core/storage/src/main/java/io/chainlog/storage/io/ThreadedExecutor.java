@@ -118,13 +118,23 @@ public final class ThreadedExecutor implements StorageExecutor, Closeable {
           default -> 1;
         };
     String namePrefix = "storage-" + taskQueue.name().toLowerCase(Locale.ROOT) + "-";
-    return new ThreadPoolExecutor(
-        threadCount,
-        threadCount,
-        0,
-        TimeUnit.SECONDS,
-        new LinkedBlockingQueue<>(),
-        Thread.ofPlatform().daemon().name(namePrefix, 0).factory(),
-        new ThreadPoolExecutor.DiscardPolicy());
+    var pool =
+        new ThreadPoolExecutor(
+            1,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name(namePrefix, 0).factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    // The caller would wait for each start, and a new head's first lookups come in a backlog.
+    pool.execute(
+        () -> {
+          for (int count = 2; count <= threadCount; count++) {
+            pool.setCorePoolSize(count);
+            pool.prestartCoreThread();
+          }
+        });
+    return pool;
   }
 }
