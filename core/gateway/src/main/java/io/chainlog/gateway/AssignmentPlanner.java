@@ -2,7 +2,6 @@ package io.chainlog.gateway;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +10,6 @@ import org.jspecify.annotations.Nullable;
  * not reach each other do not undo each other's moves. No promise depends on these decisions.
  */
 final class AssignmentPlanner {
-  /** A gateway gets devices back only after it has been available for this long. */
-  private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   private final PeerGateways peers;
 
   AssignmentPlanner(PeerGateways peers) {
@@ -66,17 +62,14 @@ final class AssignmentPlanner {
       GatewayAssignment current, boolean reachesAllHeads, long nowNanos) {
     PeerGateways.Peer local = peers.findLocalPeer();
     PeerGateways.Peer primary = peers.findPeer(current.primary());
-    long limitNanos = nowNanos - STABLE_NANOS;
-    if (local == null || primary == null || !local.isAvailableSince(limitNanos)) {
+    if (local == null || primary == null || !local.isStable(nowNanos) || peers.isCongested()) {
       return null;
     }
     int seed = current.seed();
     if (local == primary) {
       PeerGateways.Peer preferred = peers.findPreferredPeer(seed, _ -> true);
       PeerGateways.Peer spare = preferred == local ? findSpare(seed, local) : preferred;
-      return spare == null
-              || spare.getNumber() == current.spare()
-              || !spare.isAvailableSince(limitNanos)
+      return spare == null || spare.getNumber() == current.spare() || !spare.isStable(nowNanos)
           ? null
           : current.moveTo(current.primary(), spare.getNumber());
     }

@@ -196,7 +196,9 @@ public final class GatewayCore {
     announcer.handleLateAppend(
         device,
         report,
-        /* isLogHealthy= */ log != null && log.isHealthy(HEALTHY_WAIT_NANOS, nowNanos));
+        /* isLogHealthy= */ log != null
+            && !peers.isCongested()
+            && log.isHealthy(HEALTHY_WAIT_NANOS, nowNanos));
   }
 
   /** A client that resolves a name again must not get the logs that a node has just denied. */

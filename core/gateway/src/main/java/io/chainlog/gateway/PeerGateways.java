@@ -15,10 +15,31 @@ import org.jspecify.annotations.Nullable;
  * The registered gateways, and whether this one reaches them. An idle link is probed twice a
  * second, and at once when a device reports that gateway as late. A false suspicion only moves
  * devices.
+ *
+ * <p>Moves cost handshakes and resends, so overloaded gateways must not pass their devices around.
+ * A delay that most peers share, also because this gateway is the slow one, raises the timeout.
  */
 final class PeerGateways {
   private static final long SUSPICION_NANOS = TimeUnit.MILLISECONDS.toNanos(70);
-  private static final long HANDSHAKE_SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** After this silence of one peer all are probed, so the common delay is known in time. */
+  private static final long COMPARISON_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /**
+   * Peers that have not answered yet may all have failed, as with a site, so they count this much.
+   */
+  private static final long MAX_COMMON_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /**
+   * A gateway gets devices back after this time without a failure, which each relapse quadruples.
+   */
+  private static final long MIN_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long MAX_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(80);
+
+  /** A failure within this time after the end of a probation is a relapse. */
+  private static final long RELAPSE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   /** One registered gateway. The local one has no link. */
   static final class Peer {
@@ -27,13 +48,15 @@ final class PeerGateways {
     private final long hash;
     private int number;
     private boolean isAvailable = true;
-    private long availableNanos;
+    private boolean hasFailed;
+    private long probationNanos = MIN_PROBATION_NANOS;
+    private long probationEndNanos;
 
     private Peer(GatewayDescriptor descriptor, @Nullable Uplink link, long nowNanos) {
       this.descriptor = descriptor;
       this.link = link;
       this.hash = mixBits(descriptor.gatewayId().hashCode());
-      this.availableNanos = nowNanos;
+      this.probationEndNanos = nowNanos + probationNanos;
     }
 
     /** Returns a hash of the id that no other registered gateway has. */
@@ -49,8 +72,26 @@ final class PeerGateways {
       return descriptor.site();
     }
 
-    boolean isAvailableSince(long limitNanos) {
-      return isAvailable && availableNanos - limitNanos <= 0;
+    /** Returns whether a rebalance may give it devices. */
+    boolean isStable(long nowNanos) {
+      return isAvailable && nowNanos - probationEndNanos >= 0;
+    }
+
+    boolean hasFailedRecently(long nowNanos) {
+      return hasFailed && !isStable(nowNanos);
+    }
+
+    private void recordAvailability(boolean value, long nowNanos) {
+      isAvailable = value;
+      if (value) {
+        probationEndNanos = nowNanos + probationNanos;
+        return;
+      }
+      probationNanos =
+          hasFailed && nowNanos - probationEndNanos < RELAPSE_NANOS
+              ? Math.min(4 * probationNanos, MAX_PROBATION_NANOS)
+              : MIN_PROBATION_NANOS;
+      hasFailed = true;
     }
 
     /** Rendezvous hashing: the devices of a gateway have their next choices all over the others. */
@@ -65,6 +106,7 @@ final class PeerGateways {
   private List<Peer> peers = List.of();
   private @Nullable Peer localPeer;
   private boolean isStopping;
+  private long suspicionNanos = SUSPICION_NANOS;
 
   PeerGateways(GatewayContext context, Runnable failureListener) {
     this.context = context;
@@ -85,8 +127,24 @@ final class PeerGateways {
     return peer != null && peer.isAvailable;
   }
 
-  /** Returns the available gateway with the highest rank that passes {@code filter}, if any. */
+  /**
+   * Returns whether most peers have answered late, so that a late device needs no other gateway.
+   */
+  boolean isCongested() {
+    return suspicionNanos > SUSPICION_NANOS;
+  }
+
+  /**
+   * Returns the available gateway with the highest rank that passes {@code filter}, if any. One
+   * that has failed recently comes last.
+   */
   @Nullable Peer findPreferredPeer(int seed, Predicate<Peer> filter) {
+    long nowNanos = context.getNowNanos();
+    Peer reliable = findHighestPeer(seed, filter.and(peer -> !peer.hasFailedRecently(nowNanos)));
+    return reliable != null ? reliable : findHighestPeer(seed, filter);
+  }
+
+  private @Nullable Peer findHighestPeer(int seed, Predicate<Peer> filter) {
     Peer preferred = null;
     for (Peer peer : peers) {
       if (peer.isAvailable
@@ -151,12 +209,40 @@ final class PeerGateways {
   }
 
   void handleTick(long nowNanos) {
+    boolean needsComparison = false;
     for (Peer peer : peers) {
       if (peer.link != null) {
         peer.link.handleTick(nowNanos);
+        long silenceNanos = peer.link.getSilenceNanos();
+        needsComparison |=
+            silenceNanos >= COMPARISON_NANOS
+                && silenceNanos < COMPARISON_NANOS + GatewayContext.TICK_NANOS;
       }
     }
+    for (Peer peer : peers) {
+      if (needsComparison && peer.link != null && !isCongested()) {
+        peer.link.sendProbe(nowNanos);
+      }
+    }
+    suspicionNanos =
+        Math.clamp(2 * computeCommonDelayNanos(), SUSPICION_NANOS, MAX_SUSPICION_NANOS);
     updateAvailability();
+  }
+
+  /** Returns the lower median of the peers' recent delays without the longest, or 0. */
+  private long computeCommonDelayNanos() {
+    long[] delays =
+        peers.stream()
+            .map(peer -> peer.link)
+            .filter(Objects::nonNull)
+            .mapToLong(
+                link ->
+                    Math.max(
+                        link.getRecentDelayNanos(),
+                        Math.min(link.getSilenceNanos(), MAX_COMMON_SILENCE_NANOS)))
+            .sorted()
+            .toArray();
+    return delays.length < 2 ? 0 : delays[(delays.length - 2) / 2];
   }
 
   private void updateAvailability() {
@@ -168,11 +254,9 @@ final class PeerGateways {
       }
       boolean isAvailable =
           !link.hasFailed()
-              && link.getSilenceNanos()
-                  < (link.isReady() ? SUSPICION_NANOS : HANDSHAKE_SUSPICION_NANOS);
+              && link.getSilenceNanos() < (link.isReady() ? suspicionNanos : MAX_SUSPICION_NANOS);
       if (isAvailable != peer.isAvailable) {
-        peer.isAvailable = isAvailable;
-        peer.availableNanos = context.getNowNanos();
+        peer.recordAvailability(isAvailable, context.getNowNanos());
         hasNewFailure |= !isAvailable;
       }
     }

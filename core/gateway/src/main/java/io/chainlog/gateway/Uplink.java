@@ -40,6 +40,9 @@ final class Uplink {
 
   private static final int FLUSH_THRESHOLD_BYTES = 64 << 10;
 
+  /** A recent delay loses this fraction in each tick, and so halves in 1.8 s. */
+  private static final int DELAY_DECAY_DIVISOR = 256;
+
   /** By then a restart would have ended, and the backoff is at its maximum. */
   private static final int LOGGED_FAILURE_COUNT = 10;
 
@@ -77,6 +80,7 @@ final class Uplink {
   private long probeNanos;
   private long silenceNanos;
   private long minRoundTripNanos;
+  private long recentDelayNanos;
 
   private boolean isDirty;
   private boolean isFlushDue;
@@ -130,6 +134,11 @@ final class Uplink {
   /** Returns for how long a probe or handshake has been unanswered, beyond two round trips. */
   long getSilenceNanos() {
     return Math.max(0, silenceNanos - 2 * minRoundTripNanos);
+  }
+
+  /** Returns the longest recent silence that ended with a response. */
+  long getRecentDelayNanos() {
+    return recentDelayNanos;
   }
 
   /** Returns the smoothed time from the write of an append to its answer. */
@@ -251,6 +260,7 @@ final class Uplink {
   }
 
   void handleTick(long nowNanos) {
+    recentDelayNanos -= recentDelayNanos / DELAY_DECAY_DIVISOR;
     if (connection == null) {
       if (nowNanos - reconnectNanos >= 0) {
         ensureConnecting();
@@ -314,6 +324,9 @@ final class Uplink {
     public void handleResponse(Response response) {
       if (connection != this) {
         return;
+      }
+      if (isReady) {
+        recentDelayNanos = Math.max(recentDelayNanos, getSilenceNanos());
       }
       silenceNanos = 0;
       if (response.correlationId() != 0) {

@@ -167,6 +167,31 @@ class GatewayFailoverScenarioTest extends GatewayScenario {
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsTheDevicesWhileAllGatewaysAreSlow() {
+    startFleet();
+    network.delayMessages(
+        (_, to, _) -> SimulatedCluster.isGateway(to), EventLoop.convertMillis(80));
+
+    assertThat(fleet.runLoad(APPENDS_PER_SECOND, 3_000).resendCount()).isZero();
+  }
+
+  @RepeatedTest(1)
+  void returnsNoDeviceToAGatewayThatKeepsPausing() {
+    startFleet();
+    repeatPause(gateway);
+    // The devices return once, and the next pause is a relapse.
+    fleet.runLoad(APPENDS_PER_SECOND, 20_000);
+
+    assertThat(fleet.runLoad(APPENDS_PER_SECOND / 4, 15_000).maxWaitMs()).isLessThan(50);
+  }
+
+  private void repeatPause(SimulatedGateway paused) {
+    paused.pauseProcess();
+    loop.schedule(EventLoop.convertMillis(700), paused::resumeProcess);
+    loop.schedule(EventLoop.convertMillis(17_000), () -> repeatPause(paused));
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
   void movesTheDevicesThatCannotConnectToTheirGateway() {
     startFleet();
     Runnable fault =
