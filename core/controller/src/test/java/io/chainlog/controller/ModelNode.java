@@ -383,7 +383,7 @@ final class ModelNode implements PollConnection {
 
   private ChainActivity createActivity() {
     if (hasBacklog) {
-      return new ChainActivity(true, 0, false, ChainActivity.HeadComplaint.OVERLOADED);
+      return new ChainActivity(true, 0, false, ChainActivity.HeadFaultReport.OVERLOADED);
     }
     return busy ? ChainActivity.BUSY : ChainActivity.IDLE;
   }

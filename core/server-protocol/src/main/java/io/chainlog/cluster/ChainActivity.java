@@ -7,15 +7,15 @@ package io.chainlog.cluster;
  * @param stallMs from a head: how long it has waited in this epoch for a commit or a heartbeat
  *     round
  * @param diskStalled whether this member's own disk keeps it from syncing the log
- * @param headComplaint what this member, or the clients that wait at it, report about the head
+ * @param headFaultReport what this member, or the clients that wait at it, report about the head
  */
 public record ChainActivity(
-    boolean busy, int stallMs, boolean diskStalled, HeadComplaint headComplaint) {
-  public static final ChainActivity IDLE = new ChainActivity(false, 0, false, HeadComplaint.NONE);
-  public static final ChainActivity BUSY = new ChainActivity(true, 0, false, HeadComplaint.NONE);
+    boolean busy, int stallMs, boolean diskStalled, HeadFaultReport headFaultReport) {
+  public static final ChainActivity IDLE = new ChainActivity(false, 0, false, HeadFaultReport.NONE);
+  public static final ChainActivity BUSY = new ChainActivity(true, 0, false, HeadFaultReport.NONE);
 
   /** Why the clients of a running head are late. */
-  public enum HeadComplaint {
+  public enum HeadFaultReport {
     NONE,
     /** Only nodes of 1.1.0 send it, and it has no effect. */
     SLOW,
@@ -30,6 +30,6 @@ public record ChainActivity(
 
   /** Returns whether it reports a problem. */
   public boolean needsDecision() {
-    return stallMs > 0 || headComplaint != HeadComplaint.NONE;
+    return stallMs > 0 || headFaultReport != HeadFaultReport.NONE;
   }
 }

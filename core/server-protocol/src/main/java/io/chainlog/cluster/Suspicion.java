@@ -10,8 +10,8 @@ import io.chainlog.cluster.wire.SinceVersion;
  * @param reason what the present delay consists of; meaningless if {@code severity} is {@code NONE}
  * @param meanDelayMs the mean delay of the last seconds
  * @param recentSeverity the highest severity, up to {@code STALLED}, whose probation has not ended
- * @param unfitAsHead whether the reporter recently took over from the suspect as head, because it
- *     was slow or its clients were late
+ * @param headBackoffActive whether the reporter recently took over from the suspect as head,
+ *     because it was slow or its clients were late
  * @param transferBytesPerSecond the rate of the last transfer from the suspect that delayed probes,
  *     or 0 if none did recently
  */
@@ -22,7 +22,7 @@ public record Suspicion(
     int delayMs,
     Severity recentSeverity,
     Slowness slowness,
-    boolean unfitAsHead,
+    boolean headBackoffActive,
     int meanDelayMs,
     long transferBytesPerSecond) {
 
@@ -99,7 +99,7 @@ public record Suspicion(
             || computeDelayStep() == other.computeDelayStep())
         && recentSeverity == other.recentSeverity
         && slowness == other.slowness
-        && unfitAsHead == other.unfitAsHead;
+        && headBackoffActive == other.headBackoffActive;
   }
 
   /** Steps begin at 50 and 100 ms, among others. */

@@ -193,7 +193,7 @@ public final class StatusBuilder {
           ? NodeStatus.State.DRAINING
           : NodeStatus.State.DRAINED;
     }
-    if (node.isSlow() || node.health().unfitAsHead()) {
+    if (node.isSlow() || node.health().headBackoffActive()) {
       return NodeStatus.State.SLOW;
     }
     return node.health().inBackoff() ? NodeStatus.State.BACKOFF : NodeStatus.State.UP;

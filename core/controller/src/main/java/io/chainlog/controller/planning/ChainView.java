@@ -2,7 +2,7 @@ package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.ArchiveSearch;
-import io.chainlog.cluster.ChainActivity.HeadComplaint;
+import io.chainlog.cluster.ChainActivity.HeadFaultReport;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.LogPosition;
@@ -101,8 +101,10 @@ public record ChainView(
   /** Returns whether the head reports that its own work explains late clients. */
   public boolean hasBacklog() {
     return !log.chain().members().isEmpty()
-        && getReplica(log.getMemberIdentities().getFirst()).getActivity(getEpoch()).headComplaint()
-            == HeadComplaint.OVERLOADED;
+        && getReplica(log.getMemberIdentities().getFirst())
+                .getActivity(getEpoch())
+                .headFaultReport()
+            == HeadFaultReport.OVERLOADED;
   }
 
   public long countLiveMembers() {

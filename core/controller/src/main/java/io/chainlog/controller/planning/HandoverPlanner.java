@@ -1,6 +1,6 @@
 package io.chainlog.controller.planning;
 
-import io.chainlog.cluster.ChainActivity.HeadComplaint;
+import io.chainlog.cluster.ChainActivity.HeadFaultReport;
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.Suspicion;
@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the role of a head that runs, but is slow or not reached by its clients. A head that is
- * busy keeps it. The former head is then reported as unfit, with an exponential backoff, so the
- * role does not return to it.
+ * busy keeps it. The former head then gets an exponential backoff as head, so the role does not
+ * return to it.
  */
 final class HandoverPlanner {
 
@@ -27,19 +27,19 @@ final class HandoverPlanner {
       return null;
     }
     ReplicaView head = members.getFirst();
-    HeadComplaint complaint =
+    HeadFaultReport faultReport =
         members.stream()
             .skip(1)
-            .map(member -> member.getActivity(view.getEpoch()).headComplaint())
+            .map(member -> member.getActivity(view.getEpoch()).headFaultReport())
             .max(Comparator.naturalOrder())
-            .orElse(HeadComplaint.NONE);
-    String fault = findFault(health, head, complaint);
+            .orElse(HeadFaultReport.NONE);
+    String fault = findFault(health, head, faultReport);
     if (fault == null) {
       return null;
     }
     // Any head is better than one that no client reaches.
     boolean acceptsAnyTarget =
-        complaint == HeadComplaint.UNREACHABLE && view.headAgeMs() >= Timeouts.NEW_HEAD_MS;
+        faultReport == HeadFaultReport.UNREACHABLE && view.headAgeMs() >= Timeouts.NEW_HEAD_MS;
     return health.getRetainedMembers().stream()
         .filter(member -> !view.isHead(member) && ChainPlanner.canBecomeHead(view, member))
         .filter(
@@ -56,7 +56,7 @@ final class HandoverPlanner {
   }
 
   private static @Nullable String findFault(
-      ChainHealth health, ReplicaView head, HeadComplaint complaint) {
+      ChainHealth health, ReplicaView head, HeadFaultReport faultReport) {
     // The report of a head that is too busy to poll on time may be outdated.
     if (health.getView().hasBacklog() || head.node().getPollAgeMs() >= Timeouts.OVERDUE_POLL_MS) {
       return null;
@@ -67,13 +67,13 @@ final class HandoverPlanner {
             && health.getWorkingMembers().stream()
                 .allMatch(
                     member -> member.node().hasMajorityContact() && !member.node().isDiskFull());
-    if (complaint == HeadComplaint.UNREACHABLE && canAdmit) {
+    if (faultReport == HeadFaultReport.UNREACHABLE && canAdmit) {
       return "is not reached by its clients";
     }
     if (health.getView().headAgeMs() < Timeouts.NEW_HEAD_MS || health.getView().inBackoff()) {
       return null;
     }
-    if (complaint == HeadComplaint.OVERLOADED && canAdmit) {
+    if (faultReport == HeadFaultReport.OVERLOADED && canAdmit) {
       return "is not busy, but many of its clients are late";
     }
     return health.isWorthReplacing(head)

@@ -151,7 +151,7 @@ public record NodeView(
   public boolean acceptsHeadRole() {
     // A head without the cluster time admits no appends, and a steady clock implies that time.
     return acceptsPlannedRole()
-        && !health.unfitAsHead()
+        && !health.headBackoffActive()
         && (!timePending || (poll != null && poll.clockSteady()));
   }
 

@@ -20,7 +20,7 @@ final class NodeHealthIndex {
   private final List<Report> reports;
   private final Set<String> backoffIds;
   private final Set<String> slowIds;
-  private final Set<String> unfitHeadIds;
+  private final Set<String> headBackoffNodeIds;
 
   NodeHealthIndex(List<Poll> polls) {
     reports =
@@ -41,14 +41,14 @@ final class NodeHealthIndex {
             found ->
                 found.slowness() == Suspicion.Slowness.LASTING
                     || found.slowness() == Suspicion.Slowness.EARLIER);
-    unfitHeadIds = countReports(report -> report.suspicion().unfitAsHead()).keySet();
+    headBackoffNodeIds = countReports(report -> report.suspicion().headBackoffActive()).keySet();
   }
 
   NodeHealth getHealth(String nodeId, boolean isAwaitedWithSite) {
     return new NodeHealth(
         backoffIds.contains(nodeId),
         slowIds.contains(nodeId),
-        unfitHeadIds.contains(nodeId),
+        headBackoffNodeIds.contains(nodeId),
         isAwaitedWithSite);
   }
 

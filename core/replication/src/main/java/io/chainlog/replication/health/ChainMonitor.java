@@ -1,7 +1,7 @@
 package io.chainlog.replication.health;
 
 import io.chainlog.cluster.ChainActivity;
-import io.chainlog.cluster.ChainActivity.HeadComplaint;
+import io.chainlog.cluster.ChainActivity.HeadFaultReport;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeIdentity;
@@ -57,7 +57,7 @@ public final class ChainMonitor {
   private final HeadBacklog backlog;
   private List<NodeIdentity> peers = List.of();
   private State state = State.WORKING;
-  private HeadComplaint complaint = HeadComplaint.NONE;
+  private HeadFaultReport faultReport = HeadFaultReport.NONE;
   private boolean hasNewRequest;
   private boolean hasNewWork = true;
   private long lastRequestNanos;
@@ -93,11 +93,11 @@ public final class ChainMonitor {
     }
     NodeIdentity formerHead = previous.members().getFirst().identity();
     if (next.findMemberIndex(formerHead) > 0
-        && (isSlow(formerHead) || complaint != HeadComplaint.NONE)) {
-      peerMonitor.recordUnfitHead(formerHead);
+        && (isSlow(formerHead) || faultReport != HeadFaultReport.NONE)) {
+      peerMonitor.recordHeadFault(formerHead);
     }
     lateClients.clearEvidence();
-    complaint = HeadComplaint.NONE;
+    faultReport = HeadFaultReport.NONE;
   }
 
   /** Returns whether the replica was not busy before. Every append calls it. */
@@ -159,7 +159,7 @@ public final class ChainMonitor {
     return state != State.IDLE || nowNanos - lastTickNanos >= IDLE_TICK_NANOS;
   }
 
-  /** Updates the state and the complaint about the head. */
+  /** Updates the state and the fault report about the head. */
   public void handleTick(Sample sample, long nowNanos) {
     if (sample.isChainDelayed()) {
       lateClients.discountChainDelay(nowNanos - lastTickNanos);
@@ -171,15 +171,15 @@ public final class ChainMonitor {
     lastTickNanos = nowNanos;
     updateState(nowNanos);
     markPeersIfBusy();
-    HeadComplaint next = lateClients.updateComplaint(nowNanos);
+    HeadFaultReport next = lateClients.updateFaultReport(nowNanos);
     boolean hasBacklog = backlog.updateBacklog(sample, nowNanos) || trend.isRising();
     if (sample.isHead()) {
-      // It only prevents a decision, and precedes the complaints of the followers.
-      complaint = hasBacklog && isBusy() ? HeadComplaint.OVERLOADED : HeadComplaint.NONE;
+      // It only prevents a decision, and precedes the fault reports of the followers.
+      faultReport = hasBacklog && isBusy() ? HeadFaultReport.OVERLOADED : HeadFaultReport.NONE;
       return;
     }
-    if (complaint != next) {
-      complaint = next;
+    if (faultReport != next) {
+      faultReport = next;
       pollRequester.run();
     }
   }
@@ -190,7 +190,7 @@ public final class ChainMonitor {
         isBusy(),
         (int) Math.min(TimeUnit.NANOSECONDS.toMillis(stallNanos), Integer.MAX_VALUE),
         unsyncedNanos >= STALLED_DISK_NANOS,
-        complaint);
+        faultReport);
   }
 
   private boolean isSlow(NodeIdentity peer) {

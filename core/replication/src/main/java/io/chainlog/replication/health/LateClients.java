@@ -1,13 +1,13 @@
 package io.chainlog.replication.health;
 
-import io.chainlog.cluster.ChainActivity.HeadComplaint;
+import io.chainlog.cluster.ChainActivity.HeadFaultReport;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The evidence of clients against a head, collected at another member. A late client may have a bad
- * link of its own, so a complaint needs many of them, a head that serves no client at all, or a
+ * link of its own, so a fault report needs many of them, a head that serves no client at all, or a
  * head that rejects a credential which this member accepts.
  */
 final class LateClients {
@@ -129,7 +129,7 @@ final class LateClients {
     watcherCount = count;
   }
 
-  HeadComplaint updateComplaint(long nowNanos) {
+  HeadFaultReport updateFaultReport(long nowNanos) {
     lateEndTimes.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
     manyLateSinceNanos = hasManyLateClients ? manyLateSinceNanos : nowNanos;
     boolean areManyLate = isManyClients(lateEndTimes.size());
@@ -144,11 +144,11 @@ final class LateClients {
     }
     if (unservedReports.hasLasted(isStorm ? STORM_CONFIRMATION_NANOS : CONFIRMATION_NANOS, nowNanos)
         || rejections.hasLasted(REJECTION_NANOS, nowNanos)) {
-      return HeadComplaint.UNREACHABLE;
+      return HeadFaultReport.UNREACHABLE;
     }
     return hasManyLateClients && nowNanos - manyLateSinceNanos >= CONFIRMATION_NANOS
-        ? HeadComplaint.OVERLOADED
-        : HeadComplaint.NONE;
+        ? HeadFaultReport.OVERLOADED
+        : HeadFaultReport.NONE;
   }
 
   /** A few gateways may be all of a log's clients. */

@@ -160,7 +160,7 @@ final class MonitoredPeer {
             convertToMillis(delayNanos),
             history.getRecentSeverity(nowNanos),
             history.getSlowness(nowNanos),
-            history.isUnfitAsHead(nowNanos),
+            history.isHeadBackoffActive(nowNanos),
             convertToMillis(history.getMeanDelayNanos()),
             session.getIncomingTransfer().getSlowBytesPerSecond(runningNanos)));
   }
@@ -171,7 +171,7 @@ final class MonitoredPeer {
         !next.isCurrent()
             && next.recentSeverity() == Severity.NONE
             && next.slowness() == Slowness.NONE
-            && !next.unfitAsHead()
+            && !next.headBackoffActive()
             && next.transferBytesPerSecond() == 0;
     suspicion = isEmpty ? null : next;
     return previous == null ? !isEmpty : !next.hasSameVerdict(previous);

@@ -231,10 +231,10 @@ public final class PeerHealthMonitor {
   }
 
   /** This node took over from {@code formerHead}, which was slow or whose clients were late. */
-  public void recordUnfitHead(NodeIdentity formerHead) {
+  public void recordHeadFault(NodeIdentity formerHead) {
     MonitoredPeer peer = findPeer(formerHead);
     if (peer != null) {
-      peer.getHistory().recordUnfitHead(scheduler.getMonotonicNanos());
+      peer.getHistory().recordHeadFault(scheduler.getMonotonicNanos());
       updateSuspicion(peer);
     }
   }

@@ -87,7 +87,7 @@ final class PeerHistory {
     stallDelayNanos = Long.MAX_VALUE;
   }
 
-  void recordUnfitHead(long nowNanos) {
+  void recordHeadFault(long nowNanos) {
     headProbation.recordFault(nowNanos);
   }
 
@@ -109,7 +109,7 @@ final class PeerHistory {
     return (long) meanDelayNanos;
   }
 
-  boolean isUnfitAsHead(long nowNanos) {
+  boolean isHeadBackoffActive(long nowNanos) {
     return headProbation.isActive(nowNanos);
   }
 
