@@ -20,6 +20,7 @@
     <module>core/gateway</module>
     <module>core/controller</module>
     <module>core/archive</module>
+    <module>core/compaction</module>
     <module>runtime/archiver</module>
     <module>runtime/transport</module>
     <module>runtime/controller-server</module>
@@ -44,6 +45,7 @@
     <slow.test.forks>1</slow.test.forks>
     <maven.compiler.release>25</maven.compiler.release>
     <nullaway.arguments>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.chainlog -XepOpt:NullAway:JSpecifyMode=true</nullaway.arguments>
+    <kafka.version>4.4.0</kafka.version>
   </properties>
 
   <dependencyManagement>
@@ -82,7 +84,7 @@
       <dependency>
         <groupId>org.apache.kafka</groupId>
         <artifactId>kafka-clients</artifactId>
-        <version>4.4.0</version>
+        <version>${kafka.version}</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>io.chainlog</groupId>
+      <artifactId>chainlog-compaction</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.chainlog</groupId>
       <artifactId>chainlog-archiver</artifactId>
       <version>${project.version}</version>
     </dependency>

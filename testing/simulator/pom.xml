@@ -37,6 +37,11 @@
     </dependency>
     <dependency>
       <groupId>io.chainlog</groupId>
+      <artifactId>chainlog-compaction</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.chainlog</groupId>
       <artifactId>chainlog-archive</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -190,15 +190,24 @@ public final class ChainlogClient implements AutoCloseable {
         core -> core.appendGroup(log, previousRequestId, maxPriorRequestId, entries, sender));
   }
 
-  /** Reads up to {@code maxEntries} entries, and at least one unless the log ends there. */
+  /**
+   * Reads up to {@code maxEntries} entries, and at least one unless the log ends there. In a
+   * compacted topic their offsets may skip, so continue after the last one's.
+   */
   public CompletableFuture<ReadResult> read(LogName log, long fromOffset, int maxEntries) {
     checkReadRange(fromOffset, maxEntries);
-    return handle.callCore(core -> core.read(log, fromOffset, maxEntries));
+    return handle.callCore(
+        core -> core.getCompactedReader().readEntries(log, fromOffset, maxEntries));
   }
 
-  /** Returns the entry at {@code offset}, or empty if it is trimmed, lost or past the end. */
+  /**
+   * Returns the entry at {@code offset}, or empty if it is trimmed, lost, past the end or in the
+   * compacted part.
+   */
   public CompletableFuture<Optional<LogEntry>> findEntry(LogName log, long offset) {
-    return read(log, offset, 1)
+    checkReadRange(offset, 1);
+    return handle
+        .<ReadResult>callCore(core -> core.read(log, offset, 1))
         .thenApply(result -> result.entries().stream().findFirst())
         .exceptionallyCompose(
             failure -> {

@@ -5,7 +5,8 @@ import java.util.List;
 
 /**
  * A log holds the offsets from {@code startOffset} to {@code latestOffset} (exclusive), except its
- * {@code gaps}, which are in ascending order. Only an accepted data loss leaves one.
+ * {@code gaps}, which are in ascending order. Only an accepted data loss or a compaction leaves
+ * one.
  */
 public record LogRange(long startOffset, long latestOffset, List<LogGap> gaps) {
   public LogRange(long startOffset, long latestOffset) {
@@ -35,10 +36,19 @@ public record LogRange(long startOffset, long latestOffset, List<LogGap> gaps) {
     return offset;
   }
 
+  /**
+   * Returns the end of the part that may lack entries after a compaction, else the start offset.
+   */
+  public long getCompactedOffset() {
+    return !gaps.isEmpty() && gaps.get(0).kind() == LogGap.Kind.COMPACTED
+        ? gaps.get(0).toOffset()
+        : startOffset;
+  }
+
   /** Returns the end of the last gap whose request ids were lost too, or 0. */
   public long findEndOfLostIds() {
     return gaps.stream()
-        .filter(gap -> gap.kind() != LogGap.Kind.ENTRIES)
+        .filter(gap -> gap.kind() == LogGap.Kind.END || gap.kind() == LogGap.Kind.ENTRIES_AND_IDS)
         .mapToLong(LogGap::toOffset)
         .reduce(0, Math::max);
   }

@@ -34,6 +34,15 @@ public record NewEntry(
     return new NewEntry(destination, payload, Request.NO_REQUEST_ID, extension);
   }
 
+  /** Returns an entry with a null value, which deletes its key from a compacted topic. */
+  public static NewEntry ofTombstone(String topic, byte[] key) {
+    return new NewEntry(
+        Destination.ofKey(topic, key),
+        new byte[0],
+        Request.NO_REQUEST_ID,
+        new EntryExtension(key.clone(), List.of(), /* hasNullValue= */ true, 0));
+  }
+
   public NewEntry withRequestId(long requestId) {
     Arguments.checkNonNegative("requestId", requestId);
     return new NewEntry(destination, payload, requestId, extension);

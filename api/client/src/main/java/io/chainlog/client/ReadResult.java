@@ -3,8 +3,8 @@ package io.chainlog.client;
 import java.util.List;
 
 /**
- * Consecutive committed entries. There are fewer than requested at the end of the log and when the
- * response reaches its byte limit.
+ * Committed entries, which are consecutive unless their topic is compacted. There are fewer than
+ * requested at the end of the log and when the response reaches its byte limit.
  *
  * @param latestOffset the end of the log if the node confirmed it for this read, otherwise -1
  */

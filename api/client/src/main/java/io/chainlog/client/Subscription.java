@@ -1,7 +1,7 @@
 package io.chainlog.client;
 
 /**
- * A reader that follows one log across failovers, and neither skips nor repeats an offset. A call
+ * A reader that follows one log across failovers, and neither skips nor repeats an entry. A call
  * from its listener takes effect before the next entry; a call from another thread, soon after.
  */
 public interface Subscription extends AutoCloseable {

@@ -1,7 +1,8 @@
 package io.chainlog.protocol;
 
 /**
- * Offsets without entries, after an operator has accepted a loss. {@code toOffset} is exclusive.
+ * Offsets whose entries a log does not hold, after an accepted loss or a compaction. {@code
+ * toOffset} is exclusive.
  */
 public record LogGap(long fromOffset, long toOffset, Kind kind) {
   /** What was lost. */
@@ -14,7 +15,9 @@ public record LogGap(long fromOffset, long toOffset, Kind kind) {
      * The end of the log, with its request ids. The gap includes every offset that the lost chain
      * could have assigned, so its length is no number of entries.
      */
-    END(2);
+    END(2),
+    /** Nothing. A snapshot has the entries that compaction has kept of these offsets. */
+    COMPACTED(3);
 
     private final int code;
 

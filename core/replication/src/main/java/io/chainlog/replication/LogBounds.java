@@ -9,6 +9,7 @@ import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.protocol.LogGap;
+import io.chainlog.protocol.Response;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,6 +39,12 @@ public final class LogBounds {
     if (topic != null && ArchiveReference.isServed(topic)) {
       offset = Math.min(offset, getArchiveStartOffset());
     }
+    ChainConfiguration chain =
+        topic != null && topic.config().isCompacted() ? table.findChain(log.getLogId()) : null;
+    if (chain != null) {
+      // The store keeps the whole batch at the trim offset, whose earlier entries may be replaced.
+      offset = Math.max(offset, chain.trimOffset());
+    }
     return Math.max(offset, getFirstOffset());
   }
 
@@ -47,6 +54,23 @@ public final class LogBounds {
    */
   public boolean isServedFromArchive(long offset) {
     return offset < log.getStartOffset() && offset >= getStartOffset();
+  }
+
+  /** Returns whether the entries below the start offset have been replaced by a snapshot. */
+  public boolean hasCompactedPart() {
+    TopicDescriptor topic = table.findTopicOfLog(log.getLogId());
+    return topic != null && topic.config().isCompacted() && getStartOffset() > getFirstOffset();
+  }
+
+  /** To clients, a compacted log starts at its first offset, with a gap that its snapshot fills. */
+  public Response.OffsetRange describeRange(int correlationId) {
+    if (!hasCompactedPart()) {
+      return new Response.OffsetRange(
+          correlationId, getStartOffset(), log.getCommitOffset(), listGaps());
+    }
+    var gaps = new ArrayList<>(listGaps());
+    gaps.addFirst(new LogGap(getFirstOffset(), getStartOffset(), LogGap.Kind.COMPACTED));
+    return new Response.OffsetRange(correlationId, getFirstOffset(), log.getCommitOffset(), gaps);
   }
 
   /** Returns the first offset of the log's archive, or {@link Long#MAX_VALUE} if it has none. */

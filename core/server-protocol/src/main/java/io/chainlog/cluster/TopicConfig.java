@@ -59,6 +59,15 @@ public record TopicConfig(List<Assignment> assignments) {
     return Long.parseLong(getValue(setting));
   }
 
+  public boolean isCompacted() {
+    return getValue(TopicSetting.CLEANUP_POLICY).contains(TopicSetting.COMPACT_POLICY);
+  }
+
+  /** As in Kafka, retention limits have no effect under {@code cleanup.policy=compact}. */
+  public boolean appliesRetention() {
+    return getValue(TopicSetting.CLEANUP_POLICY).contains(TopicSetting.DELETE_POLICY);
+  }
+
   public Map<String, String> toMap() {
     var values = new TreeMap<String, String>();
     assignments.forEach(assignment -> values.put(assignment.key(), assignment.value()));

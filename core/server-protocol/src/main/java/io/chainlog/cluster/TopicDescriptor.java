@@ -219,7 +219,7 @@ public record TopicDescriptor(
   }
 
   public boolean hasActiveAgeLimit() {
-    return retentionMs > 0 && !ageLimitSuspended;
+    return retentionMs > 0 && !ageLimitSuspended && config.appliesRetention();
   }
 
   public TopicDescriptor suspendAgeLimit(long resumeTimeMs) {

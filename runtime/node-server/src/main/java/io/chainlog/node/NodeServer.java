@@ -9,6 +9,7 @@ import io.chainlog.linux.BatchScheduling;
 import io.chainlog.node.checkpoint.CheckpointCompactor;
 import io.chainlog.node.checkpoint.ReaderLagMetrics;
 import io.chainlog.node.client.ClientPort;
+import io.chainlog.node.compaction.CompactionService;
 import io.chainlog.node.control.DiskCatalogFile;
 import io.chainlog.node.control.ShutdownFile;
 import io.chainlog.node.runtime.NodeConfig;
@@ -181,7 +182,15 @@ public final class NodeServer implements AutoCloseable {
             () ->
                 CompletableFuture.supplyAsync(
                     () -> CheckpointCompactor.findHeadedLogs(driver.getCore()), coreLoop));
-    var metricSources = new ArrayList<Consumer<MetricSet>>(List.of(compactor::addMetrics));
+    var compaction =
+        new CompactionService(
+            checkpointGateway::getClient,
+            () ->
+                CompletableFuture.supplyAsync(
+                    () -> CompactionService.findHeadedLogs(driver.getCore()), coreLoop),
+            config.maxPayloadBytes());
+    var metricSources =
+        new ArrayList<Consumer<MetricSet>>(List.of(compactor::addMetrics, compaction::addMetrics));
     KafkaConfig kafka = config.kafka();
     if (kafka != null) {
       metricSources.add(
@@ -210,6 +219,7 @@ public final class NodeServer implements AutoCloseable {
 
     resources.addResource(compactor);
     compactor.startCompactor();
+    resources.addResource(compaction).startService();
     driver.startDriver();
     coreLoop.startLoop(driver::flushOutput);
     LOGGER.info(

@@ -194,10 +194,10 @@ final class KafkaIT {
           .hasMessageContaining("group.protocol=classic");
     }
     try (Admin admin = Admin.create(settings)) {
-      NewTopic compacted =
-          new NewTopic("compacted", 1, (short) 1).configs(Map.of("cleanup.policy", "compact"));
-      assertThatThrownBy(() -> admin.createTopics(List.of(compacted)).all().get())
-          .hasMessageContaining("does not support {cleanup.policy=compact}");
+      NewTopic compressed =
+          new NewTopic("compressed", 1, (short) 1).configs(Map.of("compression.type", "zstd"));
+      assertThatThrownBy(() -> admin.createTopics(List.of(compressed)).all().get())
+          .hasMessageContaining("does not support {compression.type=zstd}");
       assertThatThrownBy(() -> commitOffset(admin, "alerts", 1))
           .hasMessageContaining("OffsetOutOfRange");
     }

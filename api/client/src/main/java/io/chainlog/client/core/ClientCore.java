@@ -12,6 +12,8 @@ import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
 import io.chainlog.client.TopicLayout;
+import io.chainlog.client.snapshot.CompactedLogReader;
+import io.chainlog.client.snapshot.LogSource;
 import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
@@ -34,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * One client on its group's thread. {@link io.chainlog.client.ChainlogClient} documents the
  * operations, checks their arguments and bounds the buffer.
  */
-public final class ClientCore {
+public final class ClientCore implements LogSource {
   private static final int READ_MAX_BYTES = 4 << 20;
 
   private final SessionPool pool;
@@ -45,6 +47,7 @@ public final class ClientCore {
   private final RouteCache routes;
   private final FailureReporter failures;
   private final Producer ownProducer;
+  private final CompactedLogReader compactedReader = new CompactedLogReader(this);
 
   /** The producers of other client ids, each kept only while it has state that matters. */
   private final Map<String, Producer> gatewayProducers = new HashMap<>();
@@ -148,6 +151,13 @@ public final class ClientCore {
         .thenApply(Response.Acknowledged::offset);
   }
 
+  /** Returns the reader that also finds the entries in the snapshot of a compacted log. */
+  public CompactedLogReader getCompactedReader() {
+    return compactedReader;
+  }
+
+  /** Reads only what the log itself holds. */
+  @Override
   public CompletableFuture<ReadResult> read(LogName log, long fromOffset, int maxEntries) {
     return readEntries(log, CachedRoute::targetFollowersFirst, fromOffset, maxEntries);
   }
@@ -157,6 +167,7 @@ public final class ClientCore {
     return readEntries(log, state -> targetAddress(address, state), fromOffset, maxEntries);
   }
 
+  @Override
   public CompletableFuture<LogRange> getOffsetRange(LogName log) {
     return queryOffsetRange(log, CachedRoute::targetAnyMember);
   }
@@ -170,15 +181,23 @@ public final class ClientCore {
   }
 
   public CompletableFuture<Long> findOffsetByTime(LogName log, long timestampMs) {
-    return queryValue(log, (id, logId) -> new Request.FindTimestamp(id, logId, timestampMs));
+    return queryValue(log, (id, logId) -> new Request.FindTimestamp(id, logId, timestampMs))
+        .exceptionallyCompose(
+            failure ->
+                compactedReader.continueSearch(
+                    log, failure, bounds -> bounds.timestampMs() >= timestampMs));
   }
 
   public CompletableFuture<Long> findOffsetByProducerTime(LogName log, long timestampMs) {
     return queryValue(
-        log,
-        (id, logId) ->
-            new Request.FindTimestamp(
-                id, logId, timestampMs, /* includesProducerTimestamps= */ true));
+            log,
+            (id, logId) ->
+                new Request.FindTimestamp(
+                    id, logId, timestampMs, /* includesProducerTimestamps= */ true))
+        .exceptionallyCompose(
+            failure ->
+                compactedReader.continueSearch(
+                    log, failure, bounds -> bounds.eventTimeMs() >= timestampMs));
   }
 
   public CompletableFuture<Long> findRequest(LogName log, String clientId, long requestId) {

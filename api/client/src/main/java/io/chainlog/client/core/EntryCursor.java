@@ -17,11 +17,24 @@ final class EntryCursor {
   /** The index of {@code nextOffset} in the first batch, or 0 if that batch is not started. */
   private int entryIndex;
 
+  private boolean isCompacted;
   private long receivedBytes;
   private long consumedBytes;
 
   EntryCursor(long firstOffset) {
     nextOffset = firstOffset;
+  }
+
+  /** Returns a cursor over the result of a read of a compacted log, whose offsets may skip. */
+  static EntryCursor createCompacted(List<LogEntry> entries) {
+    var cursor = new EntryCursor(entries.get(0).getOffset());
+    cursor.isCompacted = true;
+    cursor.addBatches(entries.stream().map(LogEntry::getBatch).distinct().toList());
+    return cursor;
+  }
+
+  boolean isCompacted() {
+    return isCompacted;
   }
 
   long getNextOffset() {
@@ -63,7 +76,9 @@ final class EntryCursor {
     if (batch == null) {
       return null;
     }
-    if (batch.getFirstOffset() > nextOffset) {
+    if (isCompacted) {
+      nextOffset = Math.max(nextOffset, batch.getFirstOffset());
+    } else if (batch.getFirstOffset() > nextOffset) {
       throw new ChainlogException(
           ErrorCode.MALFORMED_FRAME,
           "received %s, expected offset=%d".formatted(batch, nextOffset));

@@ -4,9 +4,11 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.ReadPosition;
+import io.chainlog.client.ReadResult;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
+import io.chainlog.protocol.CompactedOffsetMessage;
 import io.chainlog.protocol.DeletedOffsetMessage;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LostEndMessage;
@@ -38,6 +40,8 @@ public final class LogSubscription extends PendingOperation implements Subscript
 
   /** Other traffic on a live connection can delay a heartbeat, so the timeout is longer there. */
   private static final int LIVE_CONNECTION_TIMEOUT_FACTOR = 10;
+
+  private static final int MAX_SNAPSHOT_READ_ENTRIES = 16_384;
 
   private static final long RETRY_BASE_NANOS = 4_000_000;
   private static final long RETRY_MAX_NANOS = 100_000_000;
@@ -74,6 +78,9 @@ public final class LogSubscription extends PendingOperation implements Subscript
 
   /** A final refusal of the offset that follows the cursor's undelivered entries. */
   private @Nullable ChainlogException pendingRefusal;
+
+  /** The {@code pendingRefusal} for which a snapshot is being read. */
+  private @Nullable ChainlogException loadingRefusal;
 
   private @Nullable Attempt attempt;
   private boolean isPaused;
@@ -260,7 +267,48 @@ public final class LogSubscription extends PendingOperation implements Subscript
     }
   }
 
+  /** Delivers one read of a compacted log's snapshot, and then asks the log again. */
+  @SuppressWarnings({"FutureReturnValueIgnored", "ReferenceEquality"}) // Each refusal is one step.
+  private void readSnapshot(ChainlogException refusal, CompactedOffsetMessage referral) {
+    if (cursor.isCompacted()) {
+      continueAt(position.offset());
+      return;
+    }
+    if (isPaused || loadingRefusal == refusal) {
+      return;
+    }
+    loadingRefusal = refusal;
+    client
+        .getCompactedReader()
+        .readSnapshot(logName, referral, MAX_SNAPSHOT_READ_ENTRIES)
+        .whenComplete(
+            (result, failure) -> {
+              if (pendingRefusal == refusal) {
+                handleSnapshotRead(
+                    result, failure instanceof CompletionException ? failure.getCause() : failure);
+              }
+            });
+  }
+
+  private void handleSnapshotRead(@Nullable ReadResult result, @Nullable Throwable failure) {
+    if (result != null && !result.entries().isEmpty()) {
+      cursor = EntryCursor.createCompacted(result.entries());
+      deliverEntries();
+    } else if (failure instanceof ChainlogException known && !known.getErrorCode().isRetryable()) {
+      handleRefusedOffset(known);
+    } else if (failure == null || failure instanceof ChainlogException) {
+      scheduleRetry();
+    } else {
+      failSubscription(failure);
+    }
+  }
+
   private void handleRefusedOffset(ChainlogException refusal) {
+    CompactedOffsetMessage referral = CompactedOffsetMessage.findMessage(refusal);
+    if (referral != null && !isClosed) {
+      readSnapshot(refusal, referral);
+      return;
+    }
     if (isClosed || !LostEndMessage.isLostEnd(refusal.getMessage())) {
       failSubscription(refusal);
       return;
@@ -508,6 +556,11 @@ public final class LogSubscription extends PendingOperation implements Subscript
         // A reader at offset 0 has read nothing of the deleted topic, so it starts the present one.
         continueAt(firstOffset);
         return;
+      }
+      if (CompactedOffsetMessage.findMessage(refusal) != null) {
+        relativeStart = null;
+        lastResponseNanos = context.getNowNanos();
+        failureCount = 0;
       }
       StartPosition start = relativeStart;
       if (start != null

@@ -4,6 +4,7 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.client.StartPosition;
+import io.chainlog.protocol.CompactedOffsetMessage;
 import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.ErrorCode;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,11 @@ public final class PositionQueries {
   static ReadPosition compareWithRefusal(
       LogName log, ReadPosition position, ChainlogException refusal) {
     long fingerprint = EntryFingerprints.findInMessage(refusal.getMessage());
+    if (fingerprint == EntryFingerprints.UNKNOWN
+        && CompactedOffsetMessage.findMessage(refusal) != null) {
+      // Compaction needs cluster version 4, at which no other entry can have had that offset.
+      return ReadPosition.ofOffset(position.offset());
+    }
     if (position.hasFingerprint() && fingerprint == EntryFingerprints.UNKNOWN) {
       throw new ChainlogException(
           refusal.getErrorCode(),

@@ -94,6 +94,7 @@ public final class AdminHistory {
     }
     // Programs send these routinely, and they would displace the changes by operators.
     if (call.request() instanceof AdminRequest.TrimCheckpoints
+        || call.request() instanceof AdminRequest.TrimCompactedLog
         || call.request() instanceof AdminRequest.DeleteRecords
         || call.request() instanceof AdminRequest.ArchiverRequest) {
       return outcome;

@@ -53,6 +53,7 @@ public final class AdminPlanner {
 
   private AdminOutcome dispatchRequest(
       AdminRequest request, long baseRevision, long clusterTimeMs) {
+    CompactionOperations.checkRequest(request, state);
     Placement placement = observer.createPlacement(nowMs);
     return switch (request) {
       case AdminRequest.ListTopics _ ->
@@ -72,8 +73,13 @@ public final class AdminPlanner {
           dispatchRequest(
               new AdminRequest.TrimLog(topic, log, offset, false), baseRevision, clusterTimeMs);
       case AdminRequest.DeleteTopic delete ->
-          TopicOperations.deleteTopic(
-              getTopic(delete.topic()), viewLogs(delete.topic()), delete.preview());
+          CompactionOperations.planForBothTopics(
+              delete.topic(),
+              state,
+              name ->
+                  TopicOperations.deleteTopic(getTopic(name), viewLogs(name), delete.preview()));
+      case AdminRequest.TrimCompactedLog trim ->
+          CompactionOperations.trimLogs(trim, name -> viewVerifiedLog(name, trim.log()));
       case AdminRequest.ReplaceController replace -> recordReplacement(replace);
       case AdminRequest.SetQuota set -> QuotaOperations.setQuota(set, state);
       case AdminRequest.SetCopyLimit set -> setCopyLimit(set.bytesPerSecond());
@@ -150,8 +156,11 @@ public final class AdminPlanner {
           viewMaintenance().beginMaintenance(begin, clusterTimeMs);
       case AdminRequest.EndMaintenance end -> viewMaintenance().endMaintenance(end);
       case AdminRequest.SetChainLength set ->
-          TopicOperations.setChainLength(
-              set, getTopic(set.topic()), viewLogs(set.topic()), placement);
+          CompactionOperations.planForBothTopics(
+              set.topic(),
+              state,
+              name ->
+                  TopicOperations.setChainLength(set, getTopic(name), viewLogs(name), placement));
       case AdminRequest.FinalizeUpgrade finalization ->
           new UpgradeOperations(state, observer.viewNodes(nowMs), controllers.get())
               .finalizeUpgrade(finalization.preview(), random);

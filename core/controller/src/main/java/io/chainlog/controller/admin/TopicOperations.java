@@ -35,8 +35,30 @@ public final class TopicOperations {
       Placement placement,
       LongSupplier random) {
     validateRequest(request);
+    AdminOutcome outcome = planTopic(request, 0, state, placement, random);
+    return state.findTopic(request.topic()) == null
+            && applyChanges(TopicConfig.NONE, request.config()).isCompacted()
+        ? CompactionOperations.mergeOutcomes(
+            outcome,
+            planTopic(
+                CompactionOperations.createSnapshotRequest(request),
+                request.logCount(),
+                state,
+                placement,
+                random))
+        : outcome;
+  }
+
+  /** {@code plannedLogCount} counts the logs that the same command creates before these. */
+  private static AdminOutcome planTopic(
+      AdminRequest.CreateTopic request,
+      int plannedLogCount,
+      ClusterState state,
+      Placement placement,
+      LongSupplier random) {
     TopicDescriptor existing = state.findTopic(request.topic());
-    int firstLogId = existing == null ? state.getNextLogId() : existing.logIds().getFirst();
+    int firstLogId =
+        existing == null ? state.getNextLogId() + plannedLogCount : existing.logIds().getFirst();
     var topic =
         new TopicDescriptor(
                 request.topic(),
@@ -74,7 +96,8 @@ public final class TopicOperations {
               .formatted(formatTopic(existing), existing.keyHash().getSettingValue()));
     }
     int logCount = state.getLogIds().size();
-    if (logCount + request.logCount() > MAX_LOGS) {
+    CompactionOperations.checkSettings(topic);
+    if (logCount + plannedLogCount + request.logCount() > MAX_LOGS) {
       throw AdminException.rejectState(
           "a cluster has at most %d logs, and this one has %d".formatted(MAX_LOGS, logCount));
     }
@@ -102,6 +125,7 @@ public final class TopicOperations {
   static AdminOutcome setRetention(AdminRequest.SetRetention request, TopicDescriptor topic) {
     validateRetention(request.topic(), request.retentionBytes(), request.retentionMs());
     TopicDescriptor next = topic.withRetention(request.retentionBytes(), request.retentionMs());
+    CompactionOperations.checkSettings(next);
     return AdminOutcome.createResult(
         request.preview(), new Change.PutTopic(next), formatTopic(next));
   }
@@ -114,6 +138,12 @@ public final class TopicOperations {
         topic
             .withConfig(applyChanges(topic.config(), request.changes()))
             .withRetention(retentionBytes, retentionMs);
+    if (next.config().isCompacted() != topic.config().isCompacted()) {
+      throw AdminException.rejectArgument(
+          "whether topic '%s' is compacted is fixed at its creation; create a topic with the new cleanup.policy"
+              .formatted(topic.name()));
+    }
+    CompactionOperations.checkSettings(next);
     // Tools repeat a topic's configs periodically, which must not end a suspension.
     if (topic.ageLimitSuspended() && retentionMs == topic.retentionMs()) {
       next = next.suspendAgeLimit(topic.ageLimitResumeTimeMs());
@@ -277,7 +307,10 @@ public final class TopicOperations {
     if (topic.retentionBytes() > 0) {
       limits.add("beyond the last %d bytes of each log".formatted(topic.retentionBytes()));
     }
-    if (topic.retentionMs() > 0) {
+    if (topic.config().isCompacted()) {
+      limits.add("that a later one of their key replaces");
+    }
+    if (topic.retentionMs() > 0 && topic.config().appliesRetention()) {
       limits.add("older than " + DurationFormat.formatMillis(topic.retentionMs()));
     }
     return "Topic %s has %d logs on chains of %d (at least %d%s), and %s.%s"
@@ -288,7 +321,9 @@ public final class TopicOperations {
             topic.minChainLength(),
             topic.minSites() > 1 ? ", in %d sites".formatted(topic.minSites()) : "",
             limits.isEmpty()
-                ? "keeps all entries"
+                ? (TopicNames.isSnapshotTopic(topic.name())
+                    ? "holds what compaction keeps"
+                    : "keeps all entries")
                 : "deletes entries " + String.join(" or ", limits),
             topic.config().equals(TopicConfig.NONE)
                 ? ""

@@ -83,7 +83,9 @@ public final class RetentionRules {
    * Each counts only its own entries, so no proposal exceeds that for the whole log.
    */
   public static long findTrimOffset(ChainView view, long topicVersion) {
-    if (view.topic().retentionBytes() == 0 && !view.topic().hasActiveAgeLimit()) {
+    // A compaction applies the age limit of its topic.
+    if (view.topic().config().isCompacted()
+        || (view.topic().retentionBytes() == 0 && !view.topic().hasActiveAgeLimit())) {
       return 0;
     }
     if (view.getRegisteredMembers().stream()

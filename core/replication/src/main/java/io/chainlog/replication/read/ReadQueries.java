@@ -82,13 +82,7 @@ final class ReadQueries {
     int correlationId = request.correlationId();
     switch (request) {
       case Request.Read read -> readEntries(connection, read, log.getCommitOffset());
-      case Request.GetOffsetRange _ ->
-          connection.sendResponse(
-              new Response.OffsetRange(
-                  correlationId,
-                  bounds.getStartOffset(),
-                  log.getCommitOffset(),
-                  bounds.listGaps()));
+      case Request.GetOffsetRange _ -> connection.sendResponse(bounds.describeRange(correlationId));
       case Request.GetHighestRequestId query -> findHighestRequestId(connection, query);
       case Request.FindRequest query -> findRequest(connection, query);
       case Request.FindSizeBoundary query -> findSizeBoundary(connection, query);
@@ -292,6 +286,11 @@ final class ReadQueries {
         offset -> {
           diskQueryCount--;
           if (offset >= 0
+              && bounds.hasCompactedPart()
+              && (query.includesProducerTimestamps() || offset <= bounds.getStartOffset())) {
+            refusals.referToSnapshot(
+                connection, query.correlationId(), Math.max(offset, bounds.getStartOffset()));
+          } else if (offset >= 0
               && (query.includesProducerTimestamps() || isTimeTrimmed(query.timestampMs(), offset))
               && bounds.getStartOffset() < log.getStartOffset()) {
             archiveQueries.findTimestamp(connection, query, offset);

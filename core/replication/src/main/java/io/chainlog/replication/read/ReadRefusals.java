@@ -3,6 +3,7 @@ package io.chainlog.replication.read;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.archive.ArchiveResult;
+import io.chainlog.protocol.CompactedOffsetMessage;
 import io.chainlog.protocol.DeletedOffsetMessage;
 import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.ErrorCode;
@@ -55,6 +56,14 @@ final class ReadRefusals {
             .formatted(query.timestampMs(), bounds.getStartOffset()));
   }
 
+  void referToSnapshot(ClientConnection connection, int correlationId, long offset) {
+    refuser.refuseRequest(
+        connection,
+        correlationId,
+        ErrorCode.OFFSET_TRIMMED,
+        new CompactedOffsetMessage(offset, bounds.getStartOffset()).formatMessage());
+  }
+
   /** Never {@code OFFSET_TRIMMED}, after which a reader would skip entries. */
   void refuseArchiveRead(
       ClientConnection connection, int correlationId, ArchiveResult.Failure<?> failure) {
@@ -73,6 +82,10 @@ final class ReadRefusals {
           correlationId,
           ErrorCode.OFFSET_TRIMMED,
           DeletedOffsetMessage.formatMessage(offset, bounds.getFirstOffset()));
+      return;
+    }
+    if (offset >= 0 && offset < bounds.getStartOffset() && bounds.hasCompactedPart()) {
+      referToSnapshot(connection, correlationId, offset);
       return;
     }
     boolean isLastTrimmed = offset >= 0 && offset == log.getStartOffset() - 1;

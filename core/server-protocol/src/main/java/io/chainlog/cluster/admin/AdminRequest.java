@@ -197,6 +197,14 @@ public sealed interface AdminRequest {
   @SinceVersion(ClusterVersion.RELEASE_1_2)
   record DeleteRecords(String topic, int log, long offset) implements AdminRequest {}
 
+  /**
+   * Ends a compaction. It trims a log of the snapshot topic {@code topic} to the first page of a
+   * snapshot, and the compacted log to that snapshot's end.
+   */
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record TrimCompactedLog(String topic, int log, long pageOffset, long endOffset)
+      implements AdminRequest {}
+
   /** Ends a node's compaction of a checkpoint log: no current value lies below {@code offset}. */
   record TrimCheckpoints(int log, long offset) implements AdminRequest {}
 

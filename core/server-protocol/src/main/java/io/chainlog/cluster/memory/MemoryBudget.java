@@ -50,6 +50,11 @@ public record MemoryBudget(long maxHeapBytes) {
     return maxHeapBytes / 4;
   }
 
+  /** Returns the memory for the keys of a compaction, which takes it from the remaining quarter. */
+  public long getCompactionKeyBytes() {
+    return maxHeapBytes / 32;
+  }
+
   public long getBytes(Part part) {
     return maxHeapBytes / HEAP_SHARE_COUNT * part.shareCount;
   }

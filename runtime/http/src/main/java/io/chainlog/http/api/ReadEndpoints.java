@@ -88,6 +88,11 @@ public final class ReadEndpoints {
                 ErrorCode.OFFSET_OUT_OF_RANGE,
                 "log %s ends before offset %d".formatted(log, offset));
           }
+          if (entries.getFirst().getOffset() != offset) {
+            throw new HttpError(
+                ErrorCode.OFFSET_TRIMMED,
+                "compaction has removed offset %d of log %s".formatted(offset, log));
+          }
           response.encodeEntries(
               entries, output -> output.writeBytes(entries.getFirst().getPayloadBuffer()));
         };

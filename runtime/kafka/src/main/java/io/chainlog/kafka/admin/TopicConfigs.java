@@ -85,8 +85,9 @@ final class TopicConfigs {
           TopicConfig given = convertSettings(view, configs);
           return request.withConfig(
               view.getClusterVersion() < ClusterVersion.RELEASE_1_2
-                  ? given
-                  : chooseToolDefaults(topic.name()).applyChanges(given));
+                  ? TopicConfig.NONE
+                  : chooseToolDefaults(topic.name(), TopicConfig.NONE.applyChanges(given))
+                      .applyChanges(given));
         });
   }
 
@@ -123,14 +124,15 @@ final class TopicConfigs {
   /**
    * Returns what the tools need that create their own topics, and have no way to pass chainlog's
    * settings. Connect's tasks, MirrorMaker's included, have no idempotence by default and keep a
-   * source's partitions. Streams writes its internal topics to the partition of the task.
+   * source's partitions. Streams writes its internal topics to the partition of the task. The
+   * stores of Connect and of schema registries are compacted topics, and cannot enable idempotence.
    */
-  private static TopicConfig chooseToolDefaults(String topic) {
+  private static TopicConfig chooseToolDefaults(String topic, TopicConfig given) {
     boolean belongsToStreams = topic.endsWith("-changelog") || topic.endsWith("-repartition");
     return TopicConfig.createChanges(
         Map.of(
             TopicSetting.ALLOW_NON_IDEMPOTENT.getKey(),
-            TopicSetting.CONNECT_SCOPE,
+            given.isCompacted() && !belongsToStreams ? "true" : TopicSetting.CONNECT_SCOPE,
             TopicSetting.ALLOW_ANY_PARTITION.getKey(),
             belongsToStreams ? "true" : TopicSetting.CONNECT_SCOPE));
   }
@@ -141,8 +143,6 @@ final class TopicConfigs {
         view.storesProducerTimestamps() ? TimestampType.CREATE_TIME : TimestampType.LOG_APPEND_TIME;
     return new TreeMap<>(
         Map.of(
-            "cleanup.policy",
-            "delete",
             TIMESTAMP_TYPE,
             type.name,
             COMPRESSION_TYPE,
@@ -154,6 +154,7 @@ final class TopicConfigs {
   /** {@code configs} may have only {@link TopicSetting}s, and fixed configs with their values. */
   private static TopicConfig convertSettings(ClusterView view, Map<String, String> configs) {
     getFixedConfigs(view).forEach(configs::remove);
+    configs.replace(TopicSetting.CLEANUP_POLICY.getKey(), TopicSetting.DELETE_POLICY, "");
     // Kafka's default asks the broker to impose no codec.
     configs.remove(COMPRESSION_TYPE, "producer");
     if (TimestampType.CREATE_TIME.name.equals(configs.get(TIMESTAMP_TYPE))) {

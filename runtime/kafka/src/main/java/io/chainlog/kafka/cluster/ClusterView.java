@@ -11,7 +11,9 @@ import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.QuotaTable;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.protocol.KeyHash;
+import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.HostPort;
 import java.util.Collection;
 import java.util.Comparator;
@@ -103,6 +105,9 @@ public final class ClusterView {
     // Tools contact every listed broker, so a failed node must disappear with its memberships.
     var nodeIds = new TreeSet<>(Set.of(localNodeId));
     for (TopicDescriptor topic : table.topics()) {
+      if (TopicNames.isSnapshotTopic(topic.name())) {
+        continue;
+      }
       topics.put(topic.name(), topic);
       for (int logId : topic.logIds()) {
         ChainConfiguration chain = table.chainFinder().apply(logId);
@@ -282,6 +287,21 @@ public final class ClusterView {
     return topic == null || log.index() < 0 || log.index() >= topic.logIds().size()
         ? null
         : chains.get(topic.logIds().get(log.index()));
+  }
+
+  /**
+   * Returns the offset below which Kafka's clients get no record. The nodes keep the whole batch at
+   * a trim offset, but DeleteRecords is exact.
+   */
+  public long findDeletedEndOffset(LogName log) {
+    TopicDescriptor topic = topics.get(log.topic());
+    ChainConfiguration chain = findChain(log);
+    return topic == null
+            || chain == null
+            || topic.config().isCompacted()
+            || ArchiveReference.isServed(topic)
+        ? 0
+        : chain.trimOffset();
   }
 
   /** Returns {@link LeaderEpochs#NO_EPOCH} for an unknown log. */

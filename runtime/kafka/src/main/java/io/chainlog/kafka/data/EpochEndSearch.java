@@ -21,14 +21,14 @@ record EpochEndSearch(ChainlogClient client, String address, LogName log, long c
    * earlier one.
    */
   CompletableFuture<Long> findEndOffset(LogRange range, long trimOffset) {
-    long storedOffset = Math.clamp(trimOffset, range.startOffset(), range.latestOffset());
+    long storedOffset = Math.clamp(trimOffset, range.getCompactedOffset(), range.latestOffset());
     return readFirstEntry(storedOffset, range.latestOffset())
         .thenCompose(
             entry ->
                 searchRange(
                     entry.isPresent() && entry.get().getEpoch() <= chainEpoch
                         ? storedOffset
-                        : range.startOffset(),
+                        : range.getCompactedOffset(),
                     range.latestOffset(),
                     range.latestOffset()));
   }

@@ -17,6 +17,7 @@ import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
+import io.chainlog.protocol.CompactedOffsetMessage;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LostEndMessage;
 import io.chainlog.transport.security.Permissions;
@@ -156,15 +157,17 @@ final class PartitionFetch {
             })
         .thenAccept(
             range -> {
+              long startOffset =
+                  Math.max(range.startOffset(), exchange.getView().findDeletedEndOffset(log));
               response
-                  .setLogStartOffset(range.startOffset())
+                  .setLogStartOffset(startOffset)
                   .setHighWatermark(range.latestOffset())
                   .setLastStableOffset(range.latestOffset());
               // The consumer may have a position in a deleted topic of this name, or in a lost end.
               if (nextOffset >= 0) {
                 nextOffset = range.skipLostEnd(Math.max(nextOffset, firstOffset));
               }
-              if (nextOffset < range.startOffset() || nextOffset > range.latestOffset()) {
+              if (nextOffset < startOffset || nextOffset > range.latestOffset()) {
                 response.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
               }
             })
@@ -199,7 +202,13 @@ final class PartitionFetch {
     int entryCount = (int) Math.min(Integer.MAX_VALUE, response.highWatermark() - nextOffset);
     return localAddress == null
         ? client.read(log, nextOffset, entryCount)
-        : client.readFromMember(localAddress, log, nextOffset, entryCount);
+        : client
+            .readFromMember(localAddress, log, nextOffset, entryCount)
+            .exceptionallyCompose(
+                failure ->
+                    CompactedOffsetMessage.findMessage(failure) == null
+                        ? CompletableFuture.failedFuture(failure)
+                        : client.read(log, nextOffset, entryCount));
   }
 
   void addEntries(List<LogEntry> entries, int maxBytes) {

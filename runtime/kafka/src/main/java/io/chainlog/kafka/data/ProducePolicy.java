@@ -86,6 +86,10 @@ public final class ProducePolicy {
             "batchBytes=%d exceeds max.message.bytes=%d of topic %s"
                 .formatted(batch.sizeInBytes(), maxBatchBytes, topic.name()));
       }
+      if (key == null && topic.config().isCompacted()) {
+        throw Errors.INVALID_RECORD.exception(
+            "a record of the compacted topic %s needs a key".formatted(topic.name()));
+      }
       if (key == null && needsKey) {
         throw createRefusal(
             Cause.MISSING_KEY,

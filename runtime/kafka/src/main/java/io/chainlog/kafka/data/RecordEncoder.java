@@ -109,7 +109,8 @@ final class RecordEncoder {
         index ->
             new RecordHeader(
                 extension.headers().get(index).name(), extension.headers().get(index).value()));
-    batch.append(
+    batch.appendWithOffset(
+        entry.getOffset(),
         getRecordTimestampMs(entry),
         extension.key() == null ? null : ByteBuffer.wrap(extension.key()),
         extension.hasNullValue() ? null : entry.getPayloadBuffer(),

@@ -1,5 +1,6 @@
 package io.chainlog.transport.security;
 
+import io.chainlog.protocol.TopicNames;
 import java.util.List;
 import java.util.Set;
 
@@ -49,7 +50,11 @@ public record Permissions(
     }
   }
 
+  /** Readers of a compacted topic read its snapshots, which only the nodes write. */
   public boolean allowsAction(Action action, String topic) {
+    if (action == Action.APPEND && TopicNames.isSnapshotTopic(topic)) {
+      return allowsActionOnAllTopics(Action.ADMIN);
+    }
     return actions.contains(action) && coversTopic(topic);
   }
 
@@ -60,7 +65,8 @@ public record Permissions(
 
   /** Returns whether any action is allowed on {@code topic}. */
   public boolean coversTopic(String topic) {
-    return topicPatterns.stream().anyMatch(pattern -> matchesPattern(pattern, topic));
+    String name = TopicNames.removeSnapshotSuffix(topic);
+    return topicPatterns.stream().anyMatch(pattern -> matchesPattern(pattern, name));
   }
 
   public boolean coversClientId(String clientId) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Runs blocking code inside a simulation. Its thread and the event loop's thread alternate, so the
  * order of all steps stays a function of the seed.
  */
-final class Coroutine {
+public final class Coroutine {
   /** Unwinds the stack of a killed coroutine. */
   private static final class KilledError extends Error {
     private static final long serialVersionUID = 1L;
@@ -20,13 +20,13 @@ final class Coroutine {
   private @Nullable Throwable failure;
 
   /** Runs {@code body} until it first suspends. */
-  void startBody(Runnable body) {
+  public void startBody(Runnable body) {
     Thread.ofPlatform().daemon().start(() -> runBody(body));
     awaitSuspension();
   }
 
   /** Called by the body. Returns after {@link #resumeBody}. */
-  void suspendBody() {
+  public void suspendBody() {
     if (!isKilled) {
       loopTurn.release();
       coroutineTurn.acquireUninterruptibly();
@@ -37,19 +37,19 @@ final class Coroutine {
   }
 
   /** Runs the body until it suspends again, and rethrows its failure. */
-  void resumeBody() {
+  public void resumeBody() {
     if (!isFinished) {
       coroutineTurn.release();
       awaitSuspension();
     }
   }
 
-  void killBody() {
+  public void killBody() {
     isKilled = true;
     resumeBody();
   }
 
-  boolean isFinished() {
+  public boolean isFinished() {
     return isFinished;
   }
 
@@ -66,7 +66,7 @@ final class Coroutine {
   private void awaitSuspension() {
     loopTurn.acquireUninterruptibly();
     if (failure != null) {
-      throw new AssertionError("an archiver has failed: " + failure, failure);
+      throw new AssertionError("a coroutine has failed: " + failure, failure);
     }
   }
 }

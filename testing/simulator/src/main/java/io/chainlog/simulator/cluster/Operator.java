@@ -1,6 +1,8 @@
 package io.chainlog.simulator.cluster;
 
+import io.chainlog.client.LogName;
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.TopicConfig;
 import io.chainlog.cluster.admin.AdminCall;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -41,6 +43,7 @@ public final class Operator {
 
   private final SimulatedCluster cluster;
   private @Nullable ClusterStatus status;
+  private TopicConfig topicConfig = TopicConfig.NONE;
   private boolean repairsLogs = true;
   private boolean createsTopic = true;
   private boolean revertsMaintenance;
@@ -76,6 +79,10 @@ public final class Operator {
 
   public void setCreatesTopic(boolean createsTopic) {
     this.createsTopic = createsTopic;
+  }
+
+  public void setTopicConfig(TopicConfig topicConfig) {
+    this.topicConfig = topicConfig;
   }
 
   public void setRepairsLogs(boolean repairsLogs) {
@@ -124,9 +131,11 @@ public final class Operator {
         && status.logs().stream()
             .allMatch(
                 log ->
-                    chains.get(log.log()).logId() == log.logId()
-                        && chains.get(log.log()).epoch() == log.epoch()
-                        && log.active())
+                    log.active()
+                        && chains.stream()
+                            .anyMatch(
+                                chain ->
+                                    chain.logId() == log.logId() && chain.epoch() == log.epoch()))
         && chains.stream().allMatch(cluster::isFullyReplicated);
   }
 
@@ -157,6 +166,7 @@ public final class Operator {
   public void sendCall(AdminCall call, Consumer<AdminResponse> callback) {
     EventLoop loop = cluster.getLoop();
     cluster.getChecker().recordAdminRequest(call.request(), cluster.getChains());
+    hasRequestedTrim |= call.request() instanceof AdminRequest.TrimCompactedLog;
     drainCount += call.request() instanceof AdminRequest.DrainNode ? 1 : 0;
     cluster
         .getConsensus()
@@ -318,7 +328,7 @@ public final class Operator {
         || lost.members().stream()
             .noneMatch(member -> cluster.hasIntactSuffix(member.identity(), log.logId()))) {
       cluster.countState(RareState.ALL_MEMBERS_OF_EPOCH_LOST);
-      acceptLostEnd(log.log(), 0, Long.MAX_VALUE);
+      acceptLostEnd(new LogName(log.topic(), log.log()), 0, Long.MAX_VALUE);
     }
   }
 
@@ -329,29 +339,38 @@ public final class Operator {
       // A gap that gives up no entry is refused while the disk lacks a destroyed range.
       boolean keepsAllEntries = !cluster.getChecker().getLog(log.logId()).hasDestroyedRanges();
       if (revertsMaintenance && areAllNodesUp() && keepsAllEntries && log.epoch() % 2 == 0) {
-        acceptLostEnd(log.log(), 0, 0);
+        acceptLostEnd(new LogName(log.topic(), log.log()), 0, 0);
       } else {
-        sendRequest(new AdminRequest.ResumeLog(TOPIC, log.log(), false));
+        sendRequest(new AdminRequest.ResumeLog(log.topic(), log.log(), false));
       }
     }
   }
 
   /** Sends the preview that the controllers require, and then the confirmation. */
   public void acceptLostEnd(int logIndex, long minResumeOffset, long maxLostEntries) {
+    acceptLostEnd(new LogName(TOPIC, logIndex), minResumeOffset, maxLostEntries);
+  }
+
+  private void acceptLostEnd(LogName log, long minResumeOffset, long maxLostEntries) {
     sendRequest(
         new AdminRequest.GetRevision(),
         response -> {
           if (response instanceof AdminResponse.Revision base) {
             confirmAfterPreview(
                 new AdminRequest.AcceptDataLoss(
-                    TOPIC, logIndex, minResumeOffset, maxLostEntries, false, base.revision()));
+                    log.topic(),
+                    log.index(),
+                    minResumeOffset,
+                    maxLostEntries,
+                    false,
+                    base.revision()));
           }
         });
   }
 
   private void confirmAfterPreview(AdminRequest.AcceptDataLoss confirmation) {
     sendRequest(
-        new AdminRequest.AcceptDataLoss(TOPIC, confirmation.log(), 0, 0, true),
+        new AdminRequest.AcceptDataLoss(confirmation.topic(), confirmation.log(), 0, 0, true),
         preview -> {
           if (preview instanceof AdminResponse.Result) {
             sendRequest(confirmation);
@@ -367,7 +386,8 @@ public final class Operator {
         && areAllNodesUp()) {
       cluster.countState(RareState.RANGE_GIVEN_UP);
       sendRequest(
-          new AdminRequest.AcceptDataLoss(TOPIC, log.log(), Long.MAX_VALUE, Long.MAX_VALUE, false));
+          new AdminRequest.AcceptDataLoss(
+              log.topic(), log.log(), Long.MAX_VALUE, Long.MAX_VALUE, false));
     }
   }
 
@@ -409,7 +429,8 @@ public final class Operator {
         >= shape.nodeCount()) {
       sendRequest(
           new AdminRequest.CreateTopic(
-              TOPIC, shape.logCount(), shape.chainLength(), shape.minChainLength(), 0, 0));
+                  TOPIC, shape.logCount(), shape.chainLength(), shape.minChainLength(), 0, 0)
+              .withConfig(topicConfig));
     }
   }
 

@@ -87,6 +87,8 @@ final class ReadsAreCurrentAndCommitted extends Invariant {
       case Request.FindTimestamp query -> isFirstAtTimestamp(sent, query.timestampMs(), value);
       case Request.Read read ->
           read.isFingerprintRead() && isFingerprintAt(sent, read.fromOffset(), value);
+      case Request.FindSizeBoundary _ ->
+          value >= sent.log().getFirstOffset() && value <= sent.log().getCommitOffset();
       default -> false;
     };
   }

@@ -95,7 +95,8 @@ record ReplicaComparison(
       ChainlogClient client, LogName log, List<String> members) {
     return members.stream()
         .mapToLong(
-            member -> awaitResult(client.getOffsetRangeFromMember(member, log)).startOffset())
+            member ->
+                awaitResult(client.getOffsetRangeFromMember(member, log)).getCompactedOffset())
         .max()
         .orElseThrow();
   }

@@ -16,6 +16,7 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.KeyHashType;
+import io.chainlog.protocol.TopicNames;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -120,7 +121,7 @@ public final class TopicCommand {
     @Option(
         names = "--config",
         paramLabel = "KEY=VALUE",
-        description = "A setting as in set-config. Repeatable.")
+        description = "A setting, such as cleanup.policy=compact. Repeatable.")
     Map<String, String> config = new HashMap<>();
   }
 
@@ -338,6 +339,7 @@ public final class TopicCommand {
         .sendRequest(new AdminRequest.ListTopics(), AdminResponse.Topics.class)
         .topics()
         .stream()
+        .filter(topic -> !TopicNames.isSnapshotTopic(topic.name()))
         .map(Topic::new)
         .toList();
   }

@@ -103,7 +103,7 @@ public final class LogScanner implements SubscriptionListener {
   public void handleEntry(LogEntry entry) {
     visiting = true;
     try {
-      if (!completion.isDone() && (!visitor.test(entry) || entry.getOffset() + 1 == endOffset)) {
+      if (!completion.isDone() && (!visitor.test(entry) || entry.getOffset() + 1 >= endOffset)) {
         completion.complete(true);
       }
     } catch (RuntimeException e) {

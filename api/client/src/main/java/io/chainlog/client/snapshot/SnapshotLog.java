@@ -1,0 +1,60 @@
+package io.chainlog.client.snapshot;
+
+import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
+import io.chainlog.protocol.LogGap;
+import io.chainlog.protocol.TopicNames;
+import java.util.concurrent.CompletableFuture;
+
+/** The state of the log that holds the snapshots of a compacted log. */
+public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifest) {
+  /** The result has every snapshot that was complete before the call. */
+  public static CompletableFuture<SnapshotLog> fetchState(LogSource source, LogName compactedLog) {
+    var name =
+        new LogName(TopicNames.formatSnapshotTopic(compactedLog.topic()), compactedLog.index());
+    return source
+        .getOffsetRange(name)
+        .thenCompose(
+            range ->
+                findManifest(source, name, range, range.latestOffset() - 1)
+                    .thenApply(manifest -> new SnapshotLog(name, range, manifest)));
+  }
+
+  /**
+   * Returns whether the manifest's snapshot is whole and reaches {@code compactedOffset}. Only an
+   * accepted data loss makes this false.
+   */
+  public boolean coversOffset(long compactedOffset) {
+    return manifest.endOffset() >= compactedOffset
+        && (manifest.firstPageOffset() == manifest.endPageOffset()
+            || (manifest.firstPageOffset() >= range.startOffset()
+                && range.gaps().stream().noneMatch(this::overlapsSnapshot)));
+  }
+
+  private boolean overlapsSnapshot(LogGap gap) {
+    return gap.fromOffset() < manifest.endPageOffset()
+        && gap.toOffset() > manifest.firstPageOffset();
+  }
+
+  /** Returns the manifest of the last page at or before {@code offset}. */
+  private static CompletableFuture<SnapshotManifest> findManifest(
+      LogSource source, LogName name, LogRange range, long offset) {
+    if (offset < range.startOffset()) {
+      return CompletableFuture.completedFuture(SnapshotManifest.NONE);
+    }
+    for (LogGap gap : range.gaps()) {
+      if (gap.fromOffset() <= offset && offset < gap.toOffset()) {
+        return findManifest(source, name, range, gap.fromOffset() - 1);
+      }
+    }
+    return source
+        .read(name, offset, 1)
+        .thenCompose(
+            result -> {
+              SnapshotPage page = SnapshotPage.decodePage(result.entries().get(0));
+              return page == null
+                  ? findManifest(source, name, range, offset - 1)
+                  : CompletableFuture.completedFuture(page.manifest());
+            });
+  }
+}

@@ -1,0 +1,116 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.protocol.TopicNames;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The rules for a compacted topic and its snapshot topic. Both are created, resized, trimmed and
+ * deleted in one command. Otherwise each is an ordinary topic.
+ */
+final class CompactionOperations {
+  private CompactionOperations() {}
+
+  /** Refuses a request that would separate the two topics, or remove what no snapshot has. */
+  static void checkRequest(AdminRequest request, ClusterState state) {
+    switch (request) {
+      case AdminRequest.DeleteTopic delete -> checkNotSnapshots(delete.topic());
+      case AdminRequest.SetRetention set -> checkNotSnapshots(set.topic());
+      case AdminRequest.ConfigureTopic set -> checkNotSnapshots(set.topic());
+      case AdminRequest.SetChainLength set -> checkNotSnapshots(set.topic());
+      case AdminRequest.TrimLog trim ->
+          checkNotCompacted(trim.topic(), state, "only compaction removes its entries");
+      case AdminRequest.SetArchive set ->
+          checkNotCompacted(set.topic(), state, "it cannot have an archive");
+      default -> {}
+    }
+  }
+
+  /** Refuses settings that compaction would not honor. */
+  static void checkSettings(TopicDescriptor topic) {
+    if (topic.config().isCompacted() && topic.retentionBytes() > 0) {
+      throw AdminException.rejectArgument(
+          "a compacted topic cannot have retention_bytes=%d; limit its age, with cleanup.policy=compact,delete"
+              .formatted(topic.retentionBytes()));
+    }
+    if (topic.config().isCompacted() && topic.name().equals(TopicNames.CHECKPOINTS)) {
+      throw AdminException.rejectArgument(
+          "topic '%s' has a compaction of its own".formatted(topic.name()));
+    }
+  }
+
+  static AdminRequest.CreateTopic createSnapshotRequest(AdminRequest.CreateTopic request) {
+    return new AdminRequest.CreateTopic(
+        TopicNames.formatSnapshotTopic(request.topic()),
+        request.logCount(),
+        request.chainLength(),
+        request.minChainLength(),
+        /* retentionBytes= */ 0,
+        /* retentionMs= */ 0,
+        request.keyHash(),
+        request.preview(),
+        request.minSites());
+  }
+
+  /** Applies {@code planner} to the name of a topic, and to that of its snapshot topic if any. */
+  static AdminOutcome planForBothTopics(
+      String name, ClusterState state, Function<String, AdminOutcome> planner) {
+    String snapshotName = TopicNames.formatSnapshotTopic(name);
+    AdminOutcome outcome = planner.apply(name);
+    return state.findTopic(snapshotName) == null
+        ? outcome
+        : mergeOutcomes(outcome, planner.apply(snapshotName));
+  }
+
+  static AdminOutcome trimLogs(
+      AdminRequest.TrimCompactedLog request, Function<String, ChainView> viewFinder) {
+    String compactedName = TopicNames.removeSnapshotSuffix(request.topic());
+    if (compactedName.equals(request.topic())) {
+      throw AdminException.rejectArgument("topic '%s' has no snapshots".formatted(request.topic()));
+    }
+    return mergeOutcomes(
+        LogOperations.trimLog(
+            new AdminRequest.TrimLog(compactedName, request.log(), request.endOffset(), false),
+            viewFinder.apply(compactedName),
+            Long.MAX_VALUE),
+        LogOperations.trimLog(
+            new AdminRequest.TrimLog(request.topic(), request.log(), request.pageOffset(), false),
+            viewFinder.apply(request.topic()),
+            Long.MAX_VALUE));
+  }
+
+  /** Of the effects on the snapshot topic, the first one says all that differs. */
+  static AdminOutcome mergeOutcomes(AdminOutcome outcome, AdminOutcome snapshotOutcome) {
+    var result = (AdminResponse.Result) outcome.response();
+    List<String> snapshotEffects = ((AdminResponse.Result) snapshotOutcome.response()).effects();
+    return new AdminOutcome(
+        Stream.concat(outcome.changes().stream(), snapshotOutcome.changes().stream()).toList(),
+        new AdminResponse.Result(
+            result.applied(),
+            Stream.concat(result.effects().stream(), Stream.of(snapshotEffects.getFirst()))
+                .toList()));
+  }
+
+  private static void checkNotSnapshots(String name) {
+    if (TopicNames.isSnapshotTopic(name)) {
+      throw AdminException.rejectArgument(
+          "topic '%.140s' holds the snapshots of topic '%.140s', and changes only with it"
+              .formatted(name, TopicNames.removeSnapshotSuffix(name)));
+    }
+  }
+
+  private static void checkNotCompacted(String name, ClusterState state, String consequence) {
+    checkNotSnapshots(name);
+    TopicDescriptor topic = state.findTopic(name);
+    if (topic != null && topic.config().isCompacted()) {
+      throw AdminException.rejectArgument(
+          "topic '%s' is compacted, so %s".formatted(name, consequence));
+    }
+  }
+}

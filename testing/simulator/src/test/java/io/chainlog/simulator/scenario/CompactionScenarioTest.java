@@ -1,0 +1,117 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.client.LogEntry;
+import io.chainlog.cluster.TopicConfig;
+import io.chainlog.simulator.RecoveryCheck;
+import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.compaction.CompactionWorkload;
+import io.chainlog.simulator.compaction.RestoringReader;
+import io.chainlog.simulator.fault.FaultInjector;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** A compacted log with three competing compactors. Every reader is checked against P9. */
+final class CompactionScenarioTest extends Scenario {
+  private static final int FAULT_SEED_COUNT = 40;
+
+  private CompactionWorkload workload;
+
+  @AfterEach
+  void killCompactors() {
+    workload.close();
+  }
+
+  @RepeatedTest(FAULT_SEED_COUNT)
+  void keepsTheLatestEntryOfEachKeyUnderRandomFaults() {
+    startTopic(ClusterShape.drawShape(loop), 60_000);
+    workload.startCompactors();
+    workload.startLoad();
+    runFor(1000);
+    var faults = new FaultInjector(cluster, operator, List.of(CompactionWorkload.CLIENT_MACHINE));
+    faults.startFaults();
+    runFor(6000);
+    faults.stopFaults();
+    workload.stopLoad();
+
+    new RecoveryCheck(cluster, operator).waitUntilChainsAreWhole();
+    appendAndWait("key-0", new byte[1]);
+    waitUntilCompacted();
+    new RecoveryCheck(cluster, operator).verifyReplicas();
+
+    long keylessCount =
+        log.getEntries().stream()
+            .filter(
+                entry ->
+                    new LogEntry(entry.batch(), entry.entryIndex(), entry.offset()).getKey()
+                        == null)
+            .count();
+    assertThat((long) readLog()).isLessThanOrEqualTo(CompactionWorkload.KEY_COUNT + keylessCount);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void removesTombstoneOnlyAfterReadersOfItsValueHadTheRetentionToReachIt() {
+    startTopic(ClusterShape.createSingleLogShape(3), 5000);
+    appendAndWait("deleted", new byte[1]);
+    appendAndWait("kept", new byte[1]);
+    workload.startCompactors();
+    waitUntilCompacted();
+    RestoringReader reader = workload.startReader();
+    reader.setPauses(1, 4000);
+    waitUntil("the reader has the value", () -> reader.getEntryCount() == 1);
+    reader.setPauses(0, 0);
+
+    appendAndWait("deleted", null);
+    appendAndWait("kept", new byte[2]);
+    waitUntilCompacted();
+    waitUntil("the reader is at the end", () -> reader.getNextOffset() == log.getCommitOffset());
+
+    assertThat(readLog()).isEqualTo(2);
+    waitUntil("the tombstone is removed", () -> readLog() == 1);
+  }
+
+  private void startTopic(ClusterShape shape, long deleteRetentionMs) {
+    TopicConfig config =
+        TopicConfig.createChanges(
+            Map.of(
+                "cleanup.policy", "compact",
+                "min.compaction.lag.ms", "0",
+                "max.compaction.lag.ms", "500",
+                "segment.bytes", "1000",
+                "segment.ms", "300",
+                "delete.retention.ms", Long.toString(deleteRetentionMs)));
+    cluster = new SimulatedCluster(loop, shape);
+    cluster.startProcesses();
+    operator = new Operator(cluster);
+    operator.setTopicConfig(config);
+    waitUntil("the chains are whole", operator::areChainsWhole);
+    workload = new CompactionWorkload(cluster, operator, config);
+    log = workload.getLog();
+  }
+
+  private void appendAndWait(String key, byte[] payload) {
+    CompletableFuture<Long> offset = workload.appendEntry(key, payload);
+    waitUntil("the append has ended", offset::isDone);
+    assertThat(offset).isCompleted();
+  }
+
+  private void waitUntilCompacted() {
+    waitUntil(
+        "only the last entry is left", () -> log.getTrimOffset() == log.getCommitOffset() - 1);
+    // The members trim after their next poll.
+    runFor(500);
+  }
+
+  /** Returns the number of entries that a new reader gets. */
+  private int readLog() {
+    RestoringReader reader = workload.startReader();
+    waitUntil("the reader is at the end", () -> reader.getNextOffset() == log.getCommitOffset());
+    return reader.getEntryCount();
+  }
+}
