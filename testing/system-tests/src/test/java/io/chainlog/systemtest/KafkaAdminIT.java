@@ -1,15 +1,19 @@
 package io.chainlog.systemtest;
 
 import static io.chainlog.systemtest.support.Clusters.createOptions;
+import static io.chainlog.systemtest.support.Clusters.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.systemtest.support.Cli;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
@@ -19,12 +23,15 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.RangeAssignor;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -127,11 +134,14 @@ final class KafkaAdminIT {
   }
 
   @Test
-  void deletesRecordsThatWereJustProduced() throws Exception {
+  void deletesRecordsInsideABatchThatWasJustProduced() throws Exception {
     createTopic("purged", Map.of());
     var partition = new TopicPartition("purged", 0);
-    produceRecord("purged", Map.of(), null);
-    long offset = produceRecord("purged", Map.of(), null);
+    try (var producer = createProducer(Map.of("linger.ms", 10_000))) {
+      var _ = producer.send(new ProducerRecord<>("purged", 0, null, "deleted"));
+      var _ = producer.send(new ProducerRecord<>("purged", 0, null, "kept"));
+    }
+    long offset = 1;
 
     assertThat(deleteRecords(partition, offset)).isEqualTo(offset);
     assertThat(
@@ -145,6 +155,47 @@ final class KafkaAdminIT {
         .hasCauseInstanceOf(OffsetOutOfRangeException.class);
     assertThat(deleteRecords(partition, -1)).isEqualTo(offset + 1);
     assertThat(deleteRecords(partition, 0)).isEqualTo(offset + 1);
+  }
+
+  /** The stored group would have over 1 MiB, the default of {@code max-payload}. */
+  @Test
+  void stabilizesAndStoresOffsetsOfAGroupThatExceedsThePayloadLimit() throws Exception {
+    createTopic("large", Map.of());
+    produceRecord("large", Map.of(), null);
+    try (var consumer =
+        new KafkaConsumer<>(
+            Map.of(
+                "bootstrap.servers",
+                cluster.getKafkaBootstrap(),
+                "group.id",
+                "large",
+                "auto.offset.reset",
+                "earliest",
+                "partition.assignment.strategy",
+                LargeSubscriptionAssignor.class.getName()),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.subscribe(List.of("large"));
+      createWait("the record").until(() -> !consumer.poll(Duration.ofMillis(100)).isEmpty());
+      consumer.commitSync();
+    }
+
+    assertThat(
+            admin
+                .listConsumerGroupOffsets("large")
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .get(new TopicPartition("large", 0))
+                .offset())
+        .isEqualTo(1);
+  }
+
+  /** Makes one subscription as large as those of many members with many topics. */
+  public static final class LargeSubscriptionAssignor extends RangeAssignor {
+    @Override
+    public ByteBuffer subscriptionUserData(Set<String> topics) {
+      return ByteBuffer.allocate(900_000);
+    }
   }
 
   private static long deleteRecords(TopicPartition partition, long offset) throws Exception {
@@ -178,13 +229,16 @@ final class KafkaAdminIT {
     return new ConfigResource(ConfigResource.Type.TOPIC, topic);
   }
 
+  private static KafkaProducer<String, String> createProducer(Map<String, Object> overrides) {
+    var settings = new HashMap<>(overrides);
+    settings.put("bootstrap.servers", cluster.getKafkaBootstrap());
+    return new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+  }
+
   /** Writes to partition 0, and returns the offset. */
   private static long produceRecord(String topic, Map<String, Object> overrides, String key)
       throws Exception {
-    var settings = new HashMap<>(overrides);
-    settings.put("bootstrap.servers", cluster.getKafkaBootstrap());
-    try (var producer =
-        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+    try (var producer = createProducer(overrides)) {
       return producer.send(new ProducerRecord<>(topic, 0, key, "scan")).get().offset();
     }
   }

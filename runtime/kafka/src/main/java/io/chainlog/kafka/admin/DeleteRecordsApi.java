@@ -12,7 +12,6 @@ import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
@@ -95,8 +94,10 @@ public final class DeleteRecordsApi {
               var trim =
                   new AdminRequest.DeleteRecords(
                       log.topic(), log.index(), resolveOffset(deletion.offset(), range));
-              return trim.offset() <= range.startOffset()
-                  ? CompletableFuture.completedFuture(range.startOffset())
+              long startOffset =
+                  Math.max(range.startOffset(), exchange.getView().findDeletedEndOffset(log));
+              return trim.offset() <= startOffset
+                  ? CompletableFuture.completedFuture(startOffset)
                   : requestTrim(exchange.getPrincipal().token(), trim, deadlineNanos)
                       .thenCompose(_ -> waitForStart(log, trim.offset(), deadlineNanos));
             })
@@ -117,8 +118,10 @@ public final class DeleteRecordsApi {
     if (exchange.getView().getClusterVersion() < ClusterVersion.RELEASE_1_2) {
       throw Errors.UNSUPPORTED_VERSION.exception();
     }
-    // An archive would continue to serve the records.
-    if (topic.archive().isEnabled() || log.topic().equals(TopicNames.CHECKPOINTS)) {
+    // An archive or a snapshot would continue to serve the records.
+    if (topic.archive().isEnabled()
+        || topic.config().isCompacted()
+        || log.topic().equals(TopicNames.CHECKPOINTS)) {
       throw Errors.POLICY_VIOLATION.exception();
     }
   }
@@ -145,22 +148,14 @@ public final class DeleteRecordsApi {
                     .thenCompose(_ -> requestTrim(token, trim, deadlineNanos)));
   }
 
-  /** Asks the member from which ListOffsets takes its answer, if that is this node. */
   private CompletableFuture<Long> waitForStart(LogName log, long offset, long deadlineNanos) {
     return cluster
         .getView()
-        .thenApply(
-            view ->
-                Optional.ofNullable(view.findLocalSource(view.checkPartition(log), log.index())))
+        .thenApply(view -> view.findDeletedEndOffset(log))
         .thenCompose(
-            address ->
-                address.isPresent()
-                    ? cluster.getClient().getOffsetRangeFromMember(address.get(), log)
-                    : cluster.getClient().getOffsetRange(log))
-        .thenCompose(
-            range ->
-                range.startOffset() >= offset
-                    ? CompletableFuture.completedFuture(range.startOffset())
+            startOffset ->
+                startOffset >= offset
+                    ? CompletableFuture.completedFuture(startOffset)
                     : waitForNextPoll(deadlineNanos)
                         .thenCompose(_ -> waitForStart(log, offset, deadlineNanos)));
   }

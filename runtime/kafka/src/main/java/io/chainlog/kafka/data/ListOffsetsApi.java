@@ -64,18 +64,20 @@ public final class ListOffsetsApi {
     TopicDescriptor topic = exchange.checkLeadership(log);
     exchange.getView().checkLeaderEpoch(log, request.currentLeaderEpoch());
     exchange.checkFirstMention(log);
+    long deletedEndOffset = exchange.getView().findDeletedEndOffset(log);
     if (timestampMs == LATEST || timestampMs == EARLIEST) {
       return findBound(
-          log,
-          topic.logIds().get(log.index()),
-          exchange.getView().findLocalSource(topic, log.index()),
-          request);
+              log,
+              topic.logIds().get(log.index()),
+              exchange.getView().findLocalSource(topic, log.index()),
+              request)
+          .thenApply(bound -> bound.setOffset(Math.max(bound.offset(), deletedEndOffset)));
     }
     if (timestampMs < 0) {
       throw Errors.UNSUPPORTED_VERSION.exception();
     }
     return new TimeSearch(cluster.getClient(), log, timestampMs)
-        .findFirstRecord(exchange.getView().storesProducerTimestamps());
+        .findFirstRecord(exchange.getView().storesProducerTimestamps(), deletedEndOffset);
   }
 
   /**

@@ -33,7 +33,8 @@ final class TimeSearch {
   }
 
   /** Kafka's search considers the retained records, whatever was deleted before them. */
-  CompletableFuture<ListOffsetsPartitionResponse> findFirstRecord(boolean hasProducerTimestamps) {
+  CompletableFuture<ListOffsetsPartitionResponse> findFirstRecord(
+      boolean hasProducerTimestamps, long minOffset) {
     return (hasProducerTimestamps
             ? client.findOffsetByProducerTime(log, timestampMs)
             : client.findOffsetByTime(log, timestampMs))
@@ -42,7 +43,7 @@ final class TimeSearch {
                 ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_TRIMMED
                     ? client.getOffsetRange(log).thenApply(LogRange::startOffset)
                     : CompletableFuture.failedFuture(failure))
-        .thenCompose(offset -> scanRecords(offset, MAX_READ_COUNT));
+        .thenCompose(offset -> scanRecords(Math.max(offset, minOffset), MAX_READ_COUNT));
   }
 
   private CompletableFuture<ListOffsetsPartitionResponse> scanRecords(long offset, int readCount) {

@@ -51,6 +51,12 @@ record GroupSnapshot(
     return new GroupSnapshot(groupId, 0, 0, "", "", "", List.of(), Map.of(), List.of());
   }
 
+  /** Returns what still fences a former coordinator. The members join again at the next one. */
+  GroupSnapshot removeMembers() {
+    return new GroupSnapshot(
+        groupId, writerId, generation, protocolType, "", "", List.of(), firstTopicIds, List.of());
+  }
+
   static GroupSnapshot decodeSnapshot(byte[] json) {
     return Objects.requireNonNull(JsonMapper.shared().readValue(json, GroupSnapshot.class));
   }

@@ -146,9 +146,10 @@ final class GroupStore {
     lastSnapshot = snapshot;
     isSnapshotDeferred = false;
     writtenGeneration = snapshot.generation();
-    byte[] json = snapshot.encodeSnapshot(writerId);
     CompletableFuture<Boolean> write =
-        lastWrite == null ? compareAndSet(json) : lastWrite.thenCompose(_ -> compareAndSet(json));
+        lastWrite == null
+            ? storeSnapshot(snapshot)
+            : lastWrite.thenCompose(_ -> storeSnapshot(snapshot));
     lastWrite = write;
     return reportFailure(write);
   }
@@ -295,11 +296,14 @@ final class GroupStore {
     }
     return client
         .getOffsetRange(log)
-        .thenApplyAsync(
-            range ->
+        .thenCombineAsync(
+            cluster.getView(),
+            (range, view) ->
                 value.offset() == EARLIEST_OFFSET
                     ? new CommittedOffset(
-                        range.startOffset(), LeaderEpochs.NO_EPOCH, value.metadata())
+                        Math.max(range.startOffset(), view.findDeletedEndOffset(log)),
+                        LeaderEpochs.NO_EPOCH,
+                        value.metadata())
                     : new CommittedOffset(
                         range.latestOffset(), LeaderEpochs.NO_EPOCH, NO_OFFSET_METADATA),
             loop);
@@ -452,6 +456,21 @@ final class GroupStore {
             highestId -> {
               requestId = highestId;
               return GroupSnapshot.createEmpty(lastSnapshot.groupId());
+            },
+            loop);
+  }
+
+  /** A group that exceeds the nodes' payload limit is stored without its members. */
+  private CompletableFuture<Boolean> storeSnapshot(GroupSnapshot snapshot) {
+    return compareAndSet(snapshot.encodeSnapshot(writerId))
+        .exceptionallyComposeAsync(
+            failure -> {
+              if (ChainlogException.findErrorCode(failure) != ErrorCode.PAYLOAD_TOO_LARGE) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              // The next write must follow the last stored one.
+              requestId--;
+              return compareAndSet(snapshot.removeMembers().encodeSnapshot(writerId));
             },
             loop);
   }
