@@ -186,6 +186,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot compact a checkpoint log, which therefore grows. Its log names the cause."
+      - alert: ChainlogTopicNotCompacted
+        expr: chainlog_compaction_failed_logs > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot compact a log of a topic, which therefore grows. Its log names the cause."
       - alert: ChainlogKafkaProducerRefused
         expr: increase(chainlog_kafka_errors_total{code="policy_violation"}[5m]) > 0
         for: 10m

@@ -137,6 +137,7 @@ tests:
       - {series: 'chainlog_kafka_closed_connections_total{job="chainlog", cause="connection_limit"}', values: 0+1x60}
       - {series: 'chainlog_checkpoint_uncompacted_logs{job="chainlog", instance="n1"}', values: 1+0x60}
       - {series: 'chainlog_checkpoint_uncompacted_logs{job="chainlog", instance="n2"}', values: 1+0x5 0+0x55}
+      - {series: 'chainlog_compaction_failed_logs{job="chainlog", instance="n1"}', values: 1+0x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 9m
@@ -151,6 +152,7 @@ tests:
           - {labels: '{alertname="ChainlogKafkaProducerRefused"}', value: 1}
           - {labels: '{alertname="ChainlogKafkaConnectionLimit"}', value: 1}
           - {labels: '{alertname="ChainlogCheckpointsNotCompacted"}', value: 1}
+          - {labels: '{alertname="ChainlogTopicNotCompacted"}', value: 1}
   - name: the loss of one rack removes one member of each chain, soon after the first scrape
     interval: 15s
     input_series:
