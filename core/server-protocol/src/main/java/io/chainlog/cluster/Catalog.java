@@ -53,11 +53,13 @@ public record Catalog(
    * ranges}.
    *
    * @param gapEndOffset the end of the offsets whose request ids were given up too, or 0
+   * @param resumesAtArchiveEnd whether the archive may have later epochs below that offset
    */
   public record AcceptedLoss(
       int logId,
       long epoch,
       LogPosition resumePosition,
       List<OffsetRange> ranges,
-      @SinceVersion(ClusterVersion.RELEASE_1_2) long gapEndOffset) {}
+      @SinceVersion(ClusterVersion.RELEASE_1_2) long gapEndOffset,
+      @SinceVersion(ClusterVersion.RELEASE_1_2) boolean resumesAtArchiveEnd) {}
 }

@@ -313,7 +313,12 @@ public final class Adoption {
                   && other.gapEndOffset() == loss.gapEndOffset());
       losses.add(
           new DataLoss(
-              loss.epoch(), loss.resumePosition(), loss.ranges(), List.of(), loss.gapEndOffset()));
+              loss.epoch(),
+              loss.resumePosition(),
+              loss.ranges(),
+              List.of(),
+              loss.gapEndOffset(),
+              loss.resumesAtArchiveEnd()));
     }
     var witnesses = new LinkedHashMap<>(reports.getOrDefault(logId, Map.of()));
     // A recovery ignores the report of a diverged replica, so it must not wait for one.

@@ -344,7 +344,8 @@ public final class ClusterState {
                                 loss.epoch(),
                                 loss.resumePosition(),
                                 loss.ranges(),
-                                loss.gapEndOffset()))));
+                                loss.gapEndOffset(),
+                                loss.resumesAtArchiveEnd()))));
     return new Catalog(
         settings.restore().topicGeneration(),
         getNextLogId(),

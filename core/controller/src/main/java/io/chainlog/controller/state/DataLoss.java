@@ -20,13 +20,29 @@ import java.util.List;
  *     report never committed.
  * @param gapEndOffset the end of the offsets whose request ids were given up too, or 0. A head
  *     whose log is shorter appends a gap up to it.
+ * @param resumesAtArchiveEnd the archive has every committed entry below the offset of {@code
+ *     resumePosition}, possibly in epochs above its own
  */
 public record DataLoss(
     long epoch,
     LogPosition resumePosition,
     @JsonProperty(defaultValue = "[]") List<OffsetRange> ranges,
     @JsonProperty(defaultValue = "[]") List<Long> witnessIncarnations,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) long gapEndOffset) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) long gapEndOffset,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) boolean resumesAtArchiveEnd) {
+  public DataLoss(
+      long epoch,
+      LogPosition resumePosition,
+      List<OffsetRange> ranges,
+      List<Long> witnessIncarnations,
+      long gapEndOffset) {
+    this(epoch, resumePosition, ranges, witnessIncarnations, gapEndOffset, false);
+  }
+
+  DataLoss withArchiveEnd() {
+    return new DataLoss(epoch, resumePosition, ranges, witnessIncarnations, gapEndOffset, true);
+  }
+
   /** Returns whether a replica outside the chain holds entries that were given up. */
   public boolean hasDiscarded(NodeIdentity holder, ReplicaReport report) {
     return hasDiscarded(holder, report, /* isNeeded= */ false);
@@ -39,6 +55,10 @@ public record DataLoss(
    */
   public boolean hasDiscarded(NodeIdentity holder, ReplicaReport report, boolean isNeeded) {
     LogPosition position = report.durablePosition();
+    // A learner passes through the archive's epochs before it syncs the marker of the loss.
+    if (resumesAtArchiveEnd && position.offset() <= resumePosition.offset()) {
+      return false;
+    }
     // A replica without a marker since the decision has no gap for it, so it holds real entries.
     // Its commit offset may lag, so the entries after that count too.
     return position.epoch() < epoch

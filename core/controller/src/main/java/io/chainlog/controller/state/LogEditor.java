@@ -149,6 +149,8 @@ public final class LogEditor {
   public LogEditor extendFromArchive(long offset) {
     ChainMember reference = members.getFirst();
     archivePosition = new LogPosition(epoch, offset);
+    dataLosses.replaceAll(
+        loss -> loss.epoch() == epoch && loss.ranges().isEmpty() ? loss.withArchiveEnd() : loss);
     return fenceEpoch(0).setReference(reference, archivePosition);
   }
 

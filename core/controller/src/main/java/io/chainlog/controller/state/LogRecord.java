@@ -134,21 +134,7 @@ public record LogRecord(
         chain.findMemberIndex(holder) >= 0
             || chain.learners().contains(holder)
             || dependsOnStorage(holder);
-    return dataLosses.stream()
-        .filter(loss -> !isWithinArchive(loss, report))
-        .anyMatch(loss -> loss.hasDiscarded(holder, report, isNeeded));
-  }
-
-  /**
-   * The archive has every committed entry up to its end, in epochs that {@code loss} does not know.
-   * A learner passes through them before it syncs the marker of the loss.
-   */
-  private boolean isWithinArchive(DataLoss loss, ReplicaReport report) {
-    LogPosition archiveEnd = chain.repairs().archivePosition();
-    return archiveEnd != null
-        && archiveEnd.epoch() == loss.epoch()
-        && loss.ranges().isEmpty()
-        && report.durablePosition().offset() <= archiveEnd.offset();
+    return dataLosses.stream().anyMatch(loss -> loss.hasDiscarded(holder, report, isNeeded));
   }
 
   public @Nullable CopyTarget findCopyTarget(NodeIdentity identity) {
