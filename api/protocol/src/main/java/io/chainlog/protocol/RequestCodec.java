@@ -12,6 +12,7 @@ import io.netty.buffer.ByteBuf;
  */
 public final class RequestCodec {
   public static final int APPEND_TYPE = 5;
+  public static final int ADMIN_TYPE = 14;
   public static final int APPEND_LOG_ID_INDEX = FrameFormat.HEADER_BYTES;
   public static final int APPEND_PREVIOUS_REQUEST_ID_INDEX = APPEND_LOG_ID_INDEX + 4;
 
@@ -43,7 +44,6 @@ public final class RequestCodec {
   private static final int SUBSCRIBE = 11;
   private static final int GRANT_CREDIT = 12;
   private static final int UNSUBSCRIBE = 13;
-  private static final int ADMIN = 14;
   private static final int FIND_SIZE_BOUNDARY = 15;
   private static final int FIND_PRODUCER_TIMESTAMP = 16;
   private static final int DECLARE_STREAM = 22;
@@ -140,7 +140,7 @@ public final class RequestCodec {
     } else if (request instanceof Request.Unsubscribe unsubscribe) {
       beginLogFrame(output, UNSUBSCRIBE, unsubscribe);
     } else {
-      writeString(beginFrame(output, ADMIN, correlationId), ((Request.Admin) request).json());
+      writeString(beginFrame(output, ADMIN_TYPE, correlationId), ((Request.Admin) request).json());
     }
     FrameFormat.finishFrame(output, frameIndex);
   }
@@ -216,7 +216,7 @@ public final class RequestCodec {
           new Request.Subscribe(id, frame.readInt(), frame.readLong(), frame.readInt());
       case GRANT_CREDIT -> new Request.GrantCredit(id, frame.readInt(), frame.readInt());
       case UNSUBSCRIBE -> new Request.Unsubscribe(id, frame.readInt());
-      case ADMIN -> new Request.Admin(id, readString(frame));
+      case ADMIN_TYPE -> new Request.Admin(id, readString(frame));
       default -> throw new MalformedDataException("unknown request type=" + type);
     };
   }

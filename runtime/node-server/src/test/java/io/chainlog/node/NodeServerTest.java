@@ -173,6 +173,10 @@ class NodeServerTest {
     assertThat(((Response.Admin) client.exchangeRequest(new Request.Admin(4, json))).json())
         .contains("UNAVAILABLE", "no controller leader");
     assertRefused(client.exchangeRequest(new Request.Admin(5, "{")), ErrorCode.INVALID_ARGUMENT);
+    // As long as the restore of a thousand logs.
+    assertRefused(
+        client.exchangeRequest(new Request.Admin(6, "{".repeat(200_000))),
+        ErrorCode.INVALID_ARGUMENT);
   }
 
   @Test

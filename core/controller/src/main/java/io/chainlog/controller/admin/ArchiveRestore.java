@@ -86,6 +86,7 @@ final class ArchiveRestore {
     List<String> names =
         Stream.concat(state.getTopics().stream(), state.createCatalog().deletedTopics().stream())
             .map(TopicDescriptor::name)
+            .distinct()
             .limit(10)
             .toList();
     if (!names.isEmpty()) {
@@ -114,7 +115,8 @@ final class ArchiveRestore {
         }
       }
     }
-    AdminException.checkRange("log_count", namesByLogId.size(), 1, TopicOperations.MAX_LOGS);
+    AdminException.checkRange(
+        "log_count", namesByLogId.size(), 1, RestoredTopic.MAX_TOTAL_LOG_COUNT);
   }
 
   private static long findKnownOffset(RestoredTopic restored) {

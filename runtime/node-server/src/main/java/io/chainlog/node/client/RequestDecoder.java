@@ -9,6 +9,7 @@ import io.chainlog.protocol.Request;
 import io.chainlog.protocol.RequestCodec;
 import io.chainlog.protocol.Response;
 import io.chainlog.transport.InputBudget;
+import io.chainlog.transport.security.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The incoming side of an authenticated connection: its framing and flow control. */
 final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.Receiver {
-  /** The limit of every frame but an append. */
+  /** The limit of every other frame. */
   static final int MAX_REQUEST_BYTES = 16 << 10;
 
   /**
@@ -28,6 +29,9 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
    */
   private static final int MAX_APPEND_BYTES =
       EntryFormat.MAX_PAYLOAD_BYTES + RequestCodec.MAX_APPEND_OVERHEAD_BYTES;
+
+  /** For an admin of all topics, whose restore or expiry lists every log. */
+  private static final int MAX_ADMIN_BYTES = 1 << 20;
 
   private final ClientLoop loop;
   private final ClientChannel client;
@@ -118,8 +122,17 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
         || type == RequestCodec.APPEND_CONDITIONAL_GROUP_TYPE) {
       return decodeGroup(input, type == RequestCodec.APPEND_GROUP_TYPE ? 0 : Long.BYTES);
     }
-    int frameBytes = FrameFormat.findFrameBytes(input, MAX_REQUEST_BYTES);
+    boolean isAdmin =
+        type == RequestCodec.ADMIN_TYPE
+            && client
+                .getSession()
+                .credential()
+                .permissions()
+                .allowsActionOnAllTopics(Permissions.Action.ADMIN);
+    int frameBytes =
+        FrameFormat.findFrameBytes(input, isAdmin ? MAX_ADMIN_BYTES : MAX_REQUEST_BYTES);
     if (frameBytes < 0) {
+      recordPartialFrame(input);
       return false;
     }
     Request request = RequestCodec.decodeRequest(input, frameBytes);
@@ -130,6 +143,13 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
     return true;
   }
 
+  private void recordPartialFrame(ByteBuf input) {
+    long declaredBytes = FrameFormat.LENGTH_BYTES + input.getUnsignedInt(input.readerIndex());
+    if (declaredBytes > MAX_REQUEST_BYTES) {
+      inputAccount.recordInput(input.readableBytes(), (int) declaredBytes, System.nanoTime());
+    }
+  }
+
   private boolean decodeAppend(ByteBuf input) {
     long declaredBytes = FrameFormat.LENGTH_BYTES + input.getUnsignedInt(input.readerIndex());
     if (declaredBytes > MAX_APPEND_BYTES) {
@@ -137,9 +157,7 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
     }
     int frameBytes = FrameFormat.findFrameBytes(input, MAX_APPEND_BYTES);
     if (frameBytes < 0) {
-      if (declaredBytes > MAX_REQUEST_BYTES) {
-        inputAccount.recordInput(input.readableBytes(), (int) declaredBytes, System.nanoTime());
-      }
+      recordPartialFrame(input);
       return false;
     }
     int correlationId = input.getInt(input.readerIndex() + FrameFormat.CORRELATION_ID_INDEX);

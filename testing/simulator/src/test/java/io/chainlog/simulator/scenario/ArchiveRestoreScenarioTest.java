@@ -10,7 +10,9 @@ import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.CommittedEntry;
 import java.util.List;
@@ -19,6 +21,14 @@ import org.junit.jupiter.api.RepeatedTest;
 /** Every server is lost, and an empty cluster is restored from the archive. */
 class ArchiveRestoreScenarioTest extends ArchivedScenario {
   private static final long ALL_ENTRIES = Long.MAX_VALUE;
+
+  /** A spare shows any needless replacement of a member. */
+  @Override
+  void startChain(int chainLength) {
+    cluster =
+        new SimulatedCluster(loop, new ClusterShape(4, 3, 1, chainLength, 2, 200_000, 1_000_000));
+    startCluster();
+  }
 
   @RepeatedTest(3)
   void restoresTheArchivedEntriesAndAssignsNoLostOffsetAgain() {
@@ -86,17 +96,37 @@ class ArchiveRestoreScenarioTest extends ArchivedScenario {
     assertThat(log.getTrimOffset()).isEqualTo(12);
   }
 
+  /** The exact ids of a long archive take hours. */
   @RepeatedTest(3)
-  void restoresRequestIdsFromASummaryAndTheObjectsAfterIt() {
-
+  void acceptsAppendsBeforeItHasReadTheExactIds() {
     do {
-
       archiveEntries(2);
     } while (ArchivedRequestIds.findSummary(archive.openLog(0), Long.MAX_VALUE) == null);
     archiveEntries(2);
+    long lastOffset = log.getCommitOffset() - 1;
 
     restoreCluster(ALL_ENTRIES);
+    waitUntil(
+        "the reference has the highest ids",
+        () ->
+            !getMembers().isEmpty()
+                && getReplica(getMembers().getFirst()) != null
+                && getReplica(getMembers().getFirst()).getStartOffset() > 0
+                && getReplica(getMembers().getFirst()).hasHighestRequestIds());
+    cluster.getBucket().setStalled(true);
 
+    appendEntries(1);
+    long epoch = getChain().epoch();
+    runFor(120_000);
+    assertThat(getReplica(getMembers().getFirst()).hasDeduplicationState()).isFalse();
+    assertThat(getChain().epoch()).isEqualTo(epoch);
+    assertThat(operator.getLogs().getFirst().resolution()).isEmpty();
+    assertThat(appendEntry(lastOffset)).isEqualTo(lastOffset);
+    assertThat(readOffset(getMembers().getFirst(), lastOffset))
+        .isInstanceOf(Response.Entries.class);
+    restartNode(getMembers().getFirst());
+    appendEntries(1);
+    cluster.getBucket().setStalled(false);
     assertRestoredLog();
   }
 
