@@ -60,3 +60,19 @@ median other replica, plus as much again for each 10,000 appends/s, and at most 
 | Slow | A mean delay of a third of what the cost exceeds 12 ms by |
 
 A closed connection needs no delay.
+
+## Stolen processor time
+
+In a rehearsal on separate machines, a follower whose host stole 3.3 of 8 cores answered every echo, so it counted as busy, and its log fell 9 s behind. Its replacement had lost 3.9 cores.
+Of the time that the 20 nodes of two runs demanded, hosts withheld 0 to 41% for minutes without harm, and 51 to 75% from those two. The threshold lies between.
+
+| Option | Verdict |
+| --- | --- |
+| Remove a starved node at once | Rejected on paper. About one machine in seven is starved at any time, most logs do not notice, and each change costs 100 to 250 ms. |
+| Remove any follower behind which commits wait | Rejected on paper. In an overload there always is one. |
+| Find the bottleneck from the followers' lags | Not built. Polls differ by 100 ms in age, which is as much as the delay to be found. |
+| **A starved node loses a role once that log's appends wait 100 ms** | Chosen. The wait is the head's uncommitted entries over its rate, which its polls already carry. |
+
+`StarvedNodeTest` covers it in the planners' model. The simulator has no steal time.
+
+Removing the rule for brief disk stalls also removed a side effect: a member that nobody suspects was never swapped at `LATE`. When head and middle were cut off together, their survivor was then swapped out, and the log waited 1 s. That condition is now explicit.

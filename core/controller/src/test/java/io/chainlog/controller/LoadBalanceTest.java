@@ -84,6 +84,19 @@ class LoadBalanceTest extends LoadFixture {
   }
 
   @Test
+  void movesHeadAtPeakOnlyIfItLacksHeadroom() {
+    startCluster(3, 20_000);
+    cluster.getMember(0).setUtilization(4, 55, 0);
+    cluster.getMember(2).setUtilization(8, 10, 0);
+    cluster.runFor(60_000);
+    assertThat(listPlannedChanges()).isEmpty();
+
+    cluster.getMember(0).setUtilization(4, 75, 0);
+    cluster.runFor(3000);
+    assertThat(listPlannedChanges()).hasSize(1);
+  }
+
+  @Test
   void restoresTheCountsAfterAFailureOnlyOffPeak() {
     startCluster(12, LongStream.generate(() -> 1000).limit(48).toArray());
     cluster.nodes.forEach(node -> node.setUtilization(4, 55, 0));

@@ -378,7 +378,18 @@ final class ModelNode implements PollConnection {
             coreCount,
             10 * coreCount * usedPercent,
             10 * coreCount * (100 - usedPercent - foreignPercent),
+            0,
             0);
+  }
+
+  void setStealPercent(int stealPercent) {
+    utilization =
+        new NodeUtilization(
+            utilization.coreCount(),
+            utilization.usedMillicores(),
+            utilization.idleMillicores(),
+            utilization.coreThreadPercent(),
+            stealPercent);
   }
 
   private ChainActivity createActivity() {

@@ -7,11 +7,17 @@ package io.chainlog.cluster;
  * @param usedMillicores what the process used
  * @param idleMillicores what it could have used in addition. Other processes, interrupts and the
  *     host of a virtual machine took the rest.
- * @param coreThreadPercent the share of time in which the thread that owns all replicas ran
+ * @param coreThreadPercent the share of time in which the thread that owns all replicas ran, or
+ *     waited for the host of its virtual machine
+ * @param stealPercent the share of the demanded processor time that this host withheld
  */
 public record NodeUtilization(
-    int coreCount, int usedMillicores, int idleMillicores, int coreThreadPercent) {
-  public static final NodeUtilization UNKNOWN = new NodeUtilization(0, 0, 0, 0);
+    int coreCount,
+    int usedMillicores,
+    int idleMillicores,
+    int coreThreadPercent,
+    int stealPercent) {
+  public static final NodeUtilization UNKNOWN = new NodeUtilization(0, 0, 0, 0, 0);
 
   /** Returns the share of the processors that was not idle. */
   public int computeProcessorPercent() {

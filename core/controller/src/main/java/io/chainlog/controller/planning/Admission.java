@@ -17,6 +17,7 @@ final class Admission {
     return view.getRegisteredLearners().stream()
         .filter(learner -> view.isReadyToJoin(learner) && !learner.awaitsCatalog())
         .filter(learner -> !assessLearner(learner, members).isAtLeast(limit))
+        .filter(learner -> limit == Severity.FAILED || !view.avoidsStarvedNode(learner))
         // Other holders can make it slow too, and the next epoch would then swap it out again.
         .filter(
             learner ->

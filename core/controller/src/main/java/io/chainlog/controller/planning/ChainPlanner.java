@@ -381,6 +381,7 @@ final class ChainPlanner {
     for (ReplicaView member : view.getRegisteredMembers()) {
       boolean isDelayed =
           health.getFailures().containsKey(member.getId())
+              || member.node().health().starved()
               || health.isSlow(member, Slowness.PRESENT);
       if (isDelayed && member.node().isUsable() && !member.isDiverged()) {
         learners.add(member.getIdentity());

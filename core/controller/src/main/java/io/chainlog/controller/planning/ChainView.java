@@ -107,6 +107,27 @@ public record ChainView(
             == HeadFaultReport.OVERLOADED;
   }
 
+  /**
+   * Returns for how long the head's uncommitted entries keep the chain busy at its present rate.
+   */
+  long estimateCommitDelayMs() {
+    ReplicaReport head =
+        log.chain().members().isEmpty()
+            ? null
+            : getReplica(log.getMemberIdentities().getFirst()).findReport(getEpoch());
+    return head == null || head.appendsPerSecond() < LogLoad.MIN_SIGNIFICANT_WORK
+        ? 0
+        : 1000 * (head.endPosition().offset() - head.commitOffset()) / head.appendsPerSecond();
+  }
+
+  /** Returns whether the chain should rather stay short than take {@code candidate} now. */
+  boolean avoidsStarvedNode(ReplicaView candidate) {
+    return candidate.node().health().starved()
+        && isBusy()
+        && shortMs < Timeouts.STARVED_MEMBER_DELAY_MS
+        && !candidate.node().isInMaintenance();
+  }
+
   public long countLiveMembers() {
     return getRegisteredMembers().stream().filter(member -> member.node().isLive()).count();
   }

@@ -166,10 +166,11 @@ public final class FailureDetector {
           ? Severity.FAILED
           : Severity.STALLED;
     }
-    // A backlog delays every member.
+    // A backlog delays every member. One that only suspects others may be their last survivor.
     int vacancyCount = view.topic().chainLength() - others.size();
     return Admission.listStandbys(view, remaining, member).size() >= Math.max(1, vacancyCount)
             && !view.hasBacklog()
+            && graph.isSuspected(member)
         ? Severity.LATE
         : Severity.STALLED;
   }

@@ -57,6 +57,9 @@ final class HandoverPlanner {
 
   private static @Nullable String findFault(
       ChainHealth health, ReplicaView head, HeadFaultReport faultReport) {
+    if (isStarvedBottleneck(health.getView(), head.node())) {
+      return head.node().formatStarvation();
+    }
     // The report of a head that is too busy to poll on time may be outdated.
     if (health.getView().hasBacklog() || head.node().getPollAgeMs() >= Timeouts.OVERDUE_POLL_MS) {
       return null;
@@ -80,6 +83,17 @@ final class HandoverPlanner {
             && (health.isSlow(head, Suspicion.Slowness.LASTING) || areFollowersPrompt(health))
         ? head.node().formatSlowness()
         : null;
+  }
+
+  /** Unlike any other busy head, it would leave its backlog to a faster node. */
+  private static boolean isStarvedBottleneck(ChainView view, NodeView head) {
+    return head.health().starved()
+        && view.hasBacklog()
+        && view.epochAgeMs() >= Timeouts.LIVE_MS
+        && !view.inBackoff()
+        && (head.isSaturated()
+            || view.estimateCommitDelayMs() + head.getDelay().clientMicros() / 1000
+                >= Timeouts.STARVED_DELAY_MS);
   }
 
   /** Otherwise a link or the whole cluster may be slow, which another head would not change. */

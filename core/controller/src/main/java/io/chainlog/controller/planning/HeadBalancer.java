@@ -19,6 +19,9 @@ final class HeadBalancer {
   /** Below the inverse of {@link Headroom#MAX_WORK_RATIO}, so that the head does not move back. */
   private static final double MAX_NEUTRAL_WORK_RATIO = 1.05;
 
+  /** A head that has headroom at peak moves only for this ratio, because its clients would wait. */
+  private static final double MAX_PEAK_WORK_RATIO = 0.45;
+
   /** At a failover, a member loses to one that would have this much less work per core. */
   private static final double MAX_SUCCESSOR_WORK_RATIO = 1.25;
 
@@ -113,7 +116,11 @@ final class HeadBalancer {
   private boolean lowersWork(NodeView target) {
     return load.isSignificant()
         && !view.hasBacklog()
-        && keepsWorkBelow(target, Headroom.MAX_WORK_RATIO);
+        && keepsWorkBelow(
+            target,
+            Headroom.isOffPeak(head) || !Headroom.isRelaxed(head)
+                ? Headroom.MAX_WORK_RATIO
+                : MAX_PEAK_WORK_RATIO);
   }
 
   private boolean lowersHeadCount(NodeView target) {

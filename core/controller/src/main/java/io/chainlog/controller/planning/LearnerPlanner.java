@@ -172,6 +172,7 @@ final class LearnerPlanner {
   private boolean isExpectedToJoin(ReplicaView learner) {
     return canFillVacancy(learner)
         && !view.isStalledLearner(learner)
+        && !view.avoidsStarvedNode(learner)
         && !(view.isBusy()
             && view.shortMs() >= Timeouts.BUSY_SPARE_DELAY_MS
             && Admission.assessLearner(learner, health.getRetainedMembers())
@@ -200,6 +201,7 @@ final class LearnerPlanner {
                 : view.replicas().values().stream())
             .filter(
                 candidate -> isCandidate(candidate, peers) && vacancies.acceptsReplica(candidate))
+            .filter(candidate -> isRequiredToCommit || !view.avoidsStarvedNode(candidate))
             // A stalled learner that this decision drops must not be its own replacement.
             .filter(candidate -> !view.getChain().learners().contains(candidate.getIdentity()))
             .filter(

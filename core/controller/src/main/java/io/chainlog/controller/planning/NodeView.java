@@ -77,7 +77,12 @@ public record NodeView(
   }
 
   public boolean isSlow() {
-    return health.slow();
+    return health.slow() || health.starved();
+  }
+
+  String formatStarvation() {
+    return "delays appends, because its host steals %d%% of its processor time"
+        .formatted(getUtilization().stealPercent());
   }
 
   public String formatSlowness() {

@@ -68,7 +68,7 @@ final class SuspicionGraph {
   boolean isSilentSuspect(ReplicaView member) {
     NodeView node = member.node();
     return (node.disconnected() || node.timeSinceLastPollMs() >= Timeouts.OVERDUE_POLL_MS)
-        && !listSuspicionsOf(member).isEmpty();
+        && isSuspected(member);
   }
 
   /** Returns the severity that the evidence against {@code member} supports. */
@@ -105,10 +105,14 @@ final class SuspicionGraph {
     return listEdges(member).mapToInt(edge -> edge.suspicion().delayMs()).max().orElse(0);
   }
 
+  boolean isSuspected(ReplicaView member) {
+    return !listSuspicionsOf(member).isEmpty();
+  }
+
   boolean hasOnlyDiskStall(ReplicaView member) {
-    List<Suspicion> suspicions = listSuspicionsOf(member);
-    return !suspicions.isEmpty()
-        && suspicions.stream().allMatch(found -> found.reason() == Reason.DISK_STALLED);
+    return isSuspected(member)
+        && listSuspicionsOf(member).stream()
+            .allMatch(found -> found.reason() == Reason.DISK_STALLED);
   }
 
   /** Returns whether two observers agree, so that no single link explains the delay. */

@@ -9,17 +9,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The {@link NodeHealth} of every node, as a function of the latest polls of the live nodes. */
 final class NodeHealthIndex {
   /** One reporter cannot tell a faulty peer from a faulty link. */
   private static final int MIN_REPORTER_COUNT = 2;
 
+  /** Healthy virtual machines lose up to a third of their time for minutes. */
+  private static final int MIN_STARVED_PERCENT = 45;
+
   private record Report(String reporterId, String suspectId, Suspicion suspicion) {}
 
   private final List<Report> reports;
   private final Set<String> backoffIds;
   private final Set<String> slowIds;
+  private final Set<String> starvedIds;
   private final Set<String> headBackoffNodeIds;
 
   NodeHealthIndex(List<Poll> polls) {
@@ -41,6 +46,7 @@ final class NodeHealthIndex {
             found ->
                 found.slowness() == Suspicion.Slowness.LASTING
                     || found.slowness() == Suspicion.Slowness.EARLIER);
+    starvedIds = findStarvedNodes(polls);
     headBackoffNodeIds = countReports(report -> report.suspicion().headBackoffActive()).keySet();
   }
 
@@ -48,8 +54,22 @@ final class NodeHealthIndex {
     return new NodeHealth(
         backoffIds.contains(nodeId),
         slowIds.contains(nodeId),
+        starvedIds.contains(nodeId),
         headBackoffNodeIds.contains(nodeId),
         isAwaitedWithSite);
+  }
+
+  /** If most nodes lose about as much, a replacement would be no better. */
+  private static Set<String> findStarvedNodes(List<Poll> polls) {
+    int[] percents =
+        polls.stream().mapToInt(poll -> poll.utilization().stealPercent()).sorted().toArray();
+    return polls.stream()
+        .filter(
+            poll ->
+                poll.utilization().stealPercent()
+                    >= Math.max(MIN_STARVED_PERCENT, 3 * percents[(percents.length - 1) / 2] / 2))
+        .map(poll -> poll.node().identity().nodeId())
+        .collect(Collectors.toSet());
   }
 
   /**

@@ -11,18 +11,24 @@ public final class UtilizationMeter {
   /** A burst of one second, such as a checkpoint or a compilation, must not look saturated. */
   private static final long AVERAGING_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** With less demand, the share of stolen time is mostly rounding. */
+  private static final double MIN_DEMANDED_CORES = 0.5;
+
   /**
    * Totals since any fixed instant.
    *
    * @param idleNanos summed over the processors on which the process may run
+   * @param stealNanos what the host of a virtual machine withheld from those
    */
-  public record Sample(long timeNanos, long processNanos, long idleNanos, long coreThreadNanos) {}
+  public record Sample(
+      long timeNanos, long processNanos, long idleNanos, long stealNanos, long coreThreadNanos) {}
 
   private final int coreCount;
   private @Nullable Sample previous;
   private double usedCores;
   private double idleCores;
   private double coreThreadCores;
+  private double stealShare;
 
   public UtilizationMeter(int coreCount) {
     this.coreCount = coreCount;
@@ -42,15 +48,23 @@ public final class UtilizationMeter {
               coreCount - used);
       double coreThread =
           (double) (sample.coreThreadNanos() - previous.coreThreadNanos()) / elapsedNanos;
+      double steal = (double) (sample.stealNanos() - previous.stealNanos()) / elapsedNanos;
+      double share =
+          Math.clamp(
+              steal / Math.max(MIN_DEMANDED_CORES, Math.max(steal + used, coreCount - idle)), 0, 1);
+      // A host starts to steal suddenly, and its victim must be known before its backlog grows.
+      stealShare = Math.max(share, stealShare + weight * (share - stealShare));
       usedCores += weight * (used - usedCores);
       idleCores += weight * (Math.max(0, idle) - idleCores);
-      coreThreadCores += weight * (coreThread - coreThreadCores);
+      coreThreadCores +=
+          weight * (Math.min(1, coreThread / Math.max(0.01, 1 - share)) - coreThreadCores);
     }
     previous = sample;
     return new NodeUtilization(
         coreCount,
         (int) (1000 * usedCores),
         (int) (1000 * idleCores),
-        (int) (100 * coreThreadCores));
+        (int) (100 * coreThreadCores),
+        (int) (100 * stealShare));
   }
 }

@@ -25,6 +25,22 @@ class UtilizationMeterTest {
     assertThat(measureFourCores(1, 4, 0).computePercent()).isBetween(20, 35);
   }
 
+  @Test
+  void reportsStolenTimeAtOnceAndAddsItToTheCoreThread() {
+    var meter = new UtilizationMeter(8);
+    for (long second = 0; second <= 30; second++) {
+      long timeNanos = second * SECOND_NANOS;
+      NodeUtilization utilization =
+          meter.recordSample(
+              new UtilizationMeter.Sample(
+                  timeNanos, timeNanos, 4 * timeNanos, 2 * timeNanos, timeNanos * 45 / 100));
+      assertThat(utilization.stealPercent()).isEqualTo(second == 0 ? 0 : 50);
+      if (second == 30) {
+        assertThat(utilization.coreThreadPercent()).isBetween(89, 90);
+      }
+    }
+  }
+
   private static NodeUtilization measureFourCores(
       int durationSeconds, int usedCores, int idleCores) {
     var meter = new UtilizationMeter(4);
@@ -35,7 +51,7 @@ class UtilizationMeterTest {
       utilization =
           meter.recordSample(
               new UtilizationMeter.Sample(
-                  timeNanos, usedCores * timeNanos, idleCores * timeNanos, 0));
+                  timeNanos, usedCores * timeNanos, idleCores * timeNanos, 0, 0));
     }
     return utilization;
   }

@@ -74,7 +74,7 @@ public final class SyntheticNode {
         "",
         VersionRange.THIS_RELEASE,
         List.of(),
-        new NodeUtilization(8, 800, 6400, 20));
+        new NodeUtilization(8, 800, 6400, 20, 0));
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */

@@ -24,6 +24,7 @@ public final class UtilizationSampler {
 
   private static final int IDLE_FIELD_INDEX = 4;
   private static final int IO_WAIT_FIELD_INDEX = 5;
+  private static final int STEAL_FIELD_INDEX = 8;
 
   private final UtilizationMeter meter =
       new UtilizationMeter(Runtime.getRuntime().availableProcessors());
@@ -54,13 +55,15 @@ public final class UtilizationSampler {
   private void recordSample(long coreThreadId) {
     try {
       BitSet processors = parseAffinity(Files.readAllLines(Path.of("/proc/self/status")));
+      List<String> statLines = Files.readAllLines(Path.of("/proc/stat"));
       utilization =
           meter.recordSample(
               new UtilizationMeter.Sample(
                   System.nanoTime(),
                   ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
                       .getProcessCpuTime(),
-                  sumIdleNanos(Files.readAllLines(Path.of("/proc/stat")), processors),
+                  sumIdleNanos(statLines, processors),
+                  sumStealNanos(statLines, processors),
                   ManagementFactory.getThreadMXBean().getThreadCpuTime(coreThreadId)));
     } catch (IOException exception) {
       // A node at its limit of descriptors keeps its last report.
@@ -86,14 +89,20 @@ public final class UtilizationSampler {
 
   /** Time that a virtual machine's host has stolen is not idle; time in I/O wait is. */
   static long sumIdleNanos(List<String> statLines, BitSet processors) {
+    return sumNanos(statLines, processors, IDLE_FIELD_INDEX)
+        + sumNanos(statLines, processors, IO_WAIT_FIELD_INDEX);
+  }
+
+  static long sumStealNanos(List<String> statLines, BitSet processors) {
+    return sumNanos(statLines, processors, STEAL_FIELD_INDEX);
+  }
+
+  private static long sumNanos(List<String> statLines, BitSet processors, int fieldIndex) {
     return statLines.stream()
             .filter(line -> line.startsWith("cpu") && !line.startsWith("cpu "))
             .map(line -> line.substring("cpu".length()).split(" ", -1))
             .filter(fields -> processors.get(Integer.parseInt(fields[0])))
-            .mapToLong(
-                fields ->
-                    Long.parseLong(fields[IDLE_FIELD_INDEX])
-                        + Long.parseLong(fields[IO_WAIT_FIELD_INDEX]))
+            .mapToLong(fields -> Long.parseLong(fields[fieldIndex]))
             .sum()
         * TICK_NANOS;
   }

@@ -26,4 +26,12 @@ class UtilizationSamplerTest {
 
     assertThat(idleNanos).isEqualTo(11_110_000_000L);
   }
+
+  @Test
+  void sumsStealTimeOfAllowedProcessors() {
+    BitSet processors = UtilizationSampler.parseAffinity(List.of("Cpus_allowed_list:\t1"));
+    List<String> statLines = List.of("cpu0 9 9 9 9 9 9 9 30 9 9", "cpu1 9 9 9 9 9 9 9 50 9 9");
+
+    assertThat(UtilizationSampler.sumStealNanos(statLines, processors)).isEqualTo(500_000_000L);
+  }
 }

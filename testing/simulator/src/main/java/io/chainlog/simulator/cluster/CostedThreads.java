@@ -148,6 +148,7 @@ final class CostedThreads implements NodeThreads {
                 nowNanos,
                 getBusyNanos(),
                 costs.coreCount() * nowNanos - processor.getBusyNanos(),
+                /* stealNanos= */ 0,
                 coreThread.getBusyNanos()));
     if (runtime.isAlive()) {
       loop.schedule(UtilizationMeter.SAMPLE_INTERVAL_NANOS, this::sampleUtilization);

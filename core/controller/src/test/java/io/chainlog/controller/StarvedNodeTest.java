@@ -1,0 +1,92 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A log at 20,000 appends a second, on virtual machines whose hosts steal processor time. */
+class StarvedNodeTest extends LoadFixture {
+  private static final int BACKLOG_ENTRY_COUNT = 3000;
+
+  @Test
+  void keepsStarvedMembersWhileAppendsDoNotWait() {
+    startBusyLog(7);
+    cluster.getMember(0).setStealPercent(60);
+    cluster.getMember(1).setStealPercent(60);
+    cluster.runFor(30_000);
+    assertThat(cluster.getChanges()).isEmpty();
+  }
+
+  @Test
+  void swapsStarvedFollowerOnceCommitsWait() {
+    startBusyLog(6);
+    ModelNode starved = cluster.getMember(1);
+    starved.setStealPercent(60);
+    cluster.runFor(1000);
+
+    setCommitLag(BACKLOG_ENTRY_COUNT);
+
+    cluster.waitUntil(200, () -> !cluster.getMemberIds().contains(starved.id));
+    assertThat(cluster.getMemberIds()).hasSize(3);
+  }
+
+  @Test
+  void keepsMembersIfAllNodesAreStarved() {
+    startBusyLog(6);
+    cluster.nodes.forEach(node -> node.setStealPercent(60));
+    setCommitLag(BACKLOG_ENTRY_COUNT);
+    cluster.runFor(30_000);
+    assertThat(cluster.getChanges()).isEmpty();
+  }
+
+  @Test
+  void movesStarvedHeadOnceAppendsWait() {
+    startBusyLog(7);
+    ModelNode head = cluster.getMember(0);
+    ModelNode tail = cluster.getMember(2);
+    head.setStealPercent(60);
+    cluster.runFor(1000);
+
+    setCommitLag(BACKLOG_ENTRY_COUNT);
+
+    cluster.waitUntil(200, () -> !cluster.getMember(0).equals(head));
+    assertThat(cluster.getMemberIds()).contains(head.id, tail.id);
+  }
+
+  @Test
+  void replacesFailedMemberWithASpareInsteadOfAStarvedStandby() {
+    startBusyLog(6);
+    ModelNode standby = cluster.getNode(listStandbyIds(cluster.getLog()).getFirst());
+    standby.setStealPercent(60);
+    cluster.runFor(1000);
+
+    cluster.getMember(1).killProcess();
+    cluster.runFor(30_000);
+
+    assertThat(cluster.getMemberIds()).hasSize(3).doesNotContain(standby.id);
+  }
+
+  @Test
+  void readmitsStarvedFollowerIfThereIsNoOtherNode() {
+    startBusyLog(3);
+    ModelNode starved = cluster.getMember(2);
+    starved.setStealPercent(60);
+    setCommitLag(BACKLOG_ENTRY_COUNT);
+    cluster.waitUntil(300, () -> !cluster.getMemberIds().contains(starved.id));
+    setCommitLag(0);
+
+    cluster.runFor(4000);
+    assertThat(cluster.getMemberIds()).hasSize(2);
+    cluster.waitUntil(2000, () -> cluster.getMemberIds().contains(starved.id));
+  }
+
+  private void startBusyLog(int nodeCount) {
+    startCluster(nodeCount, 20_000);
+    cluster.runFor(60_000);
+  }
+
+  private void setCommitLag(int entryCount) {
+    cluster.getMember(0).replicas.get(0).commitLag = entryCount;
+    cluster.getMember(0).hasBacklog = entryCount > 0;
+  }
+}
