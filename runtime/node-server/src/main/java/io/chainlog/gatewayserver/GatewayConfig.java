@@ -40,9 +40,17 @@ public record GatewayConfig(
     }
   }
 
-  /** Leaves half of the processors to handshakes, HTTP, Kafka and the kernel's network stack. */
+  /**
+   * Each loop has its own links, so fewer loops send fewer packets. The kernel's network stack
+   * needs more processors than they do.
+   */
   public static int getDefaultClientThreadCount() {
-    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    return processorCount < 4 ? 1 : Math.clamp(processorCount / 4, 2, 8);
+  }
+
+  int computeHandshakeThreadCount() {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 2 * clientThreadCount);
   }
 
   ConnectionLimits computeConnectionLimits() {

@@ -116,7 +116,7 @@ public final class GatewayServer implements AutoCloseable {
             new AtomicLong(),
             new Sockets(security),
             instrumentation,
-            resources.createGroup("handshake", config.clientThreadCount()),
+            resources.createGroup("handshake", config.computeHandshakeThreadCount()),
             new EventCounts<>(ErrorCode.class));
     var control = new GatewayControl(config, port, controlLoop, clientLoops);
     var listener =
