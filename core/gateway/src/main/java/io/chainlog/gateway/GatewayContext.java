@@ -19,6 +19,9 @@ final class GatewayContext {
   /** The links with buffered requests. */
   final List<Uplink> dirtyLinks = new ArrayList<>();
 
+  /** The logs that have had an unanswered append since the last tick. Only they need the next. */
+  final List<LogForwarder> activeLogs = new ArrayList<>();
+
   long appendCount;
   long repeatCount;
   long flushCount;

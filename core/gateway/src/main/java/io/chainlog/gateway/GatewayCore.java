@@ -11,6 +11,7 @@ import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ChainTable;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DroppedAppends;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,9 @@ public final class GatewayCore {
 
   /** The logs that a device has used in {@code topicGeneration}. */
   private final Map<Integer, LogForwarder> logs = new HashMap<>();
+
+  /** The logs whose maintenance is still due in the present period. */
+  private final ArrayDeque<LogForwarder> unmaintainedLogs = new ArrayDeque<>();
 
   private long topicGeneration;
   private boolean haveLinksChanged;
@@ -354,10 +358,15 @@ public final class GatewayCore {
     if (maintenanceIndex == 0) {
       nodes.refreshLinks();
       reachesAllHeads = nodes.reachesAllHeads();
+      unmaintainedLogs.addAll(logs.values());
     }
-    for (LogForwarder log : logs.values()) {
-      log.handleTick(nowNanos);
-      if (log.getChain().getLogId() % MAINTENANCE_TICK_COUNT == maintenanceIndex) {
+    context.activeLogs.removeIf(log -> !log.handleTick(nowNanos));
+    for (int count =
+            Math.ceilDiv(unmaintainedLogs.size(), MAINTENANCE_TICK_COUNT - maintenanceIndex);
+        count > 0;
+        count--) {
+      LogForwarder log = unmaintainedLogs.remove();
+      if (logs.get(log.getChain().getLogId()) == log) {
         log.expireAppends(nowNanos);
         log.getChain().renewPolls();
       }

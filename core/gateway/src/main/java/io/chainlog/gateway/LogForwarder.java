@@ -46,6 +46,9 @@ final class LogForwarder {
 
   private long connectionNumber;
 
+  /** Whether it is in {@link GatewayContext#activeLogs}. */
+  private boolean isActive;
+
   private boolean isBackingOff;
   private int retryCount;
   private long backoffNumber;
@@ -104,6 +107,10 @@ final class LogForwarder {
       progressNanos = streams.isEmpty() ? nowNanos : progressNanos;
       stream = new RelayStream(context, this, key, device.getPrincipal());
       streams.put(key, stream);
+      if (!isActive) {
+        isActive = true;
+        context.activeLogs.add(this);
+      }
     }
     // Bulk senders leave a quarter of the memory to the others.
     long maxHeldBytes = context.environment.maxHeldBytes();
@@ -239,11 +246,18 @@ final class LogForwarder {
     }
   }
 
+  /** Returns whether the log needs the next tick. */
+  boolean handleTick(long nowNanos) {
+    sendAppends();
+    checkHead(nowNanos);
+    isActive = !streams.isEmpty();
+    return isActive;
+  }
+
   /**
    * Probes a late head, and reports one that is silent. A head that answers probes is only busy.
    */
-  void handleTick(long nowNanos) {
-    sendAppends();
+  private void checkHead(long nowNanos) {
     if (streams.isEmpty() || head == null || nowNanos - progressNanos < getLateNanos(head)) {
       unreachableNanos = 0;
       reportedNanos = 0;
