@@ -32,7 +32,12 @@ public final class AppendLoad {
   /** Each is positive. */
   private final Map<String, ClientLoad> otherLoads = new HashMap<>(0);
 
+  private final ActivityCounter.User activity = new ActivityCounter.User();
   private boolean closed;
+
+  public ActivityCounter.User getActivity() {
+    return activity;
+  }
 
   /** Returns whether {@code byteCount} more from the client of {@code append} are bulk traffic. */
   public boolean isBulk(AppendView append, int byteCount) {

@@ -125,12 +125,23 @@ public sealed interface PeerMessage {
   record Heartbeat(int logId, long epoch, long sequence, int leaseMs, boolean busy)
       implements PeerMessage {}
 
-  /** The sender is still in this epoch. {@code commitOffset} is {@link #NO_OFFSET} until active. */
+  /**
+   * The sender is still in this epoch.
+   *
+   * @param commitOffset {@link #NO_OFFSET} until the epoch is active
+   * @param leaseGeneration if not 0, each {@link LeaseReply} with it extends this log's lease
+   */
   @Tag(7)
-  record HeartbeatReply(int logId, long epoch, long sequence, long commitOffset, boolean diskFull)
+  record HeartbeatReply(
+      int logId,
+      long epoch,
+      long sequence,
+      long commitOffset,
+      boolean diskFull,
+      @SinceVersion(ClusterVersion.RELEASE_1_2) long leaseGeneration)
       implements PeerMessage {}
 
-  /** A message of the failure detector, which belongs to no log. */
+  /** A message that belongs to no log. */
   sealed interface NodeMessage extends PeerMessage {
     @Override
     default int logId() {
@@ -172,6 +183,21 @@ public sealed interface PeerMessage {
    */
   @Tag(18)
   record TransferNotice(String sourceId, long graceNanos) implements NodeMessage {}
+
+  /**
+   * Asks for one lease for all logs of which the sender is the head and the receiver a member.
+   *
+   * @param sendNanos on the sender's monotonic clock
+   */
+  @Tag(24)
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record LeaseRequest(long sendNanos, int leaseMs) implements NodeMessage {}
+
+  /** Grants {@code request} for the logs whose {@link HeartbeatReply} had {@code generation}. */
+  @Tag(25)
+  @SinceVersion(ClusterVersion.RELEASE_1_2)
+  record LeaseReply(LeaseRequest request, long generation, boolean diskFull)
+      implements NodeMessage {}
 
   /** The sender will never again act as head in this epoch or a lower one. */
   @Tag(8)

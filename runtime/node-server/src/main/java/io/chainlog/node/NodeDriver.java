@@ -104,6 +104,11 @@ final class NodeDriver implements NodeEnvironment {
     return runtime.config().copyDeadline().toNanos();
   }
 
+  @Override
+  public long getRoundIntervalNanos() {
+    return runtime.config().roundInterval().toNanos();
+  }
+
   RelayRoutes getRelayRoutes() {
     return relayRoutes;
   }

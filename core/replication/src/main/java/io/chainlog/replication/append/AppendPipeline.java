@@ -4,6 +4,7 @@ import io.chainlog.cluster.SenderRate;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import io.chainlog.replication.ActivityCounter;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DroppedAppends.Stage;
@@ -35,6 +36,7 @@ public final class AppendPipeline {
   private final AdmissionQueue waiting = new AdmissionQueue();
   private final ClientQueues clientQueues;
   private final AppendTimer timer;
+  private final ActivityCounter.User activity = new ActivityCounter.User();
 
   private MemberRole role;
 
@@ -107,6 +109,7 @@ public final class AppendPipeline {
               null));
       return;
     }
+    services.sealPacer().recordAppend(activity, connection);
     boolean bulk = waiting.isBulk(connection, append);
     boolean admitting =
         waiting.isEmpty()
@@ -211,10 +214,12 @@ public final class AppendPipeline {
 
   /** A stalled disk must not keep batches from the other members, whose progress exposes it. */
   private boolean isSealDue() {
-    return !services.store().isWriterBusy()
-        || services.scheduler().getMonotonicNanos() - sealNanos
-            >= Math.min(
-                services.health().getTimeouts().getTimeoutNanos() / 2, Ticks.TICK_NANOS / 2);
+    long nowNanos = services.scheduler().getMonotonicNanos();
+    return services.sealPacer().requestSeal(sealNanos, nowNanos, services.flushRequester())
+        && (!services.store().isWriterBusy()
+            || nowNanos - sealNanos
+                >= Math.min(
+                    services.health().getTimeouts().getTimeoutNanos() / 2, Ticks.TICK_NANOS / 2));
   }
 
   public boolean hasWaitingAppends() {

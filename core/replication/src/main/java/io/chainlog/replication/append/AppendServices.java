@@ -24,6 +24,7 @@ public record AppendServices(
     ClusterClock clock,
     PeerHealthMonitor health,
     AppendBudget appendBudget,
+    SealPacer sealPacer,
     QuotaEnforcer quotas,
     NodeLatencies latencies,
     RequestIdExchange requestIds,

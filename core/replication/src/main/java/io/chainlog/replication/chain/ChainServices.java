@@ -26,5 +26,6 @@ public record ChainServices(
     FollowerBudget followerBudget,
     MemoryLimits memoryLimits,
     HeadTerm headTerm,
+    SharedLeases sharedLeases,
     Runnable flushRequester,
     Runnable pollRequester) {}

@@ -4,7 +4,9 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.replication.ActivityCounter;
 import io.chainlog.replication.health.SendTimes;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -15,18 +17,35 @@ import org.jspecify.annotations.Nullable;
 public final class HeartbeatRounds {
   private static final int TRACKED_ROUND_COUNT = 128;
 
-  /** With this many unconfirmed rounds, only ticks renew the lease. */
-  private static final int MAX_PENDING_RENEWAL_COUNT = 8;
+  /** Under shared leases, rounds at this interval keep the members busy and expose a stall. */
+  private static final long SHARED_ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final class Peer {
     final NodeIdentity identity;
     long confirmedSequence;
     long leaseExpiryNanos;
     boolean diskFull;
+    final ActivityCounter.User activity = new ActivityCounter.User();
+    long leaseGeneration;
+
+    /** Present once the member has named a {@code leaseGeneration}. */
+    @Nullable SharedLease sharedLease;
 
     Peer(NodeIdentity identity, long nowNanos) {
       this.identity = identity;
       this.leaseExpiryNanos = nowNanos;
+    }
+
+    /** Returns whether the shared lease covers this log, and takes over its state if so. */
+    boolean applySharedLease() {
+      if (sharedLease == null || !sharedLease.hasGeneration(leaseGeneration)) {
+        return false;
+      }
+      if (sharedLease.getExpiryNanos() - leaseExpiryNanos > 0) {
+        leaseExpiryNanos = sharedLease.getExpiryNanos();
+        diskFull = sharedLease.isDiskFull();
+      }
+      return true;
     }
   }
 
@@ -40,6 +59,7 @@ public final class HeartbeatRounds {
   private final SendTimes sendTimes = new SendTimes(TRACKED_ROUND_COUNT);
   private final int[] requestedLeaseMs = new int[TRACKED_ROUND_COUNT];
   private boolean hasTickedSinceRenewal;
+  private long busyRoundNanos;
 
   HeartbeatRounds(ChainServices services, ChainConfiguration configuration, LeaseGrants grants) {
     this.services = services;
@@ -47,6 +67,7 @@ public final class HeartbeatRounds {
     this.epoch = configuration.epoch();
     this.head = configuration.members().getFirst().identity();
     this.grants = grants;
+    this.busyRoundNanos = services.scheduler().getMonotonicNanos();
     this.peers =
         configuration.members().stream()
             .map(ChainMember::identity)
@@ -76,9 +97,15 @@ public final class HeartbeatRounds {
   /** Asks for a lease, unless the last request is recent. Only the head calls it. */
   public void renewLease() {
     long nowNanos = services.scheduler().getMonotonicNanos();
-    if (leaseDuration.isRenewalDue(nowNanos)
+    if (renewSharedLeases(nowNanos)) {
+      leaseDuration.skipRenewal(nowNanos);
+      if (nowNanos - busyRoundNanos >= SHARED_ROUND_INTERVAL_NANOS) {
+        announceActivity();
+      }
+    } else if (leaseDuration.isRenewalDue(nowNanos)
         && (hasTickedSinceRenewal
-            || getLastSequence() - getConfirmedSequence() < MAX_PENDING_RENEWAL_COUNT)) {
+            || getLastSequence() - getConfirmedSequence()
+                < LeaseDuration.MAX_PENDING_RENEWAL_COUNT)) {
       hasTickedSinceRenewal = false;
       sendRound(leaseDuration.startRenewal(nowNanos), /* busy= */ true);
     }
@@ -120,7 +147,8 @@ public final class HeartbeatRounds {
   boolean hasLease() {
     long nowNanos = services.scheduler().getMonotonicNanos();
     for (Peer peer : peers) {
-      if (peer.leaseExpiryNanos - nowNanos <= 0) {
+      if (peer.leaseExpiryNanos - nowNanos <= 0
+          && (!peer.applySharedLease() || peer.leaseExpiryNanos - nowNanos <= 0)) {
         return false;
       }
     }
@@ -131,15 +159,24 @@ public final class HeartbeatRounds {
     if (findPeer(sender) == null) {
       return;
     }
+    long leaseGeneration = 0;
     if (sender.equals(head)) {
       grants.grantLease(head, epoch, heartbeat.leaseMs(), services.scheduler().getMonotonicNanos());
+      if (services.sharedLeases().isSupported()) {
+        leaseGeneration = grants.joinSharedGrant(services.sharedLeases().openGrant(head));
+      }
     }
     services
         .messenger()
         .sendMessage(
             sender,
             new PeerMessage.HeartbeatReply(
-                logId, epoch, heartbeat.sequence(), commitOffset, services.store().isDiskFull()));
+                logId,
+                epoch,
+                heartbeat.sequence(),
+                commitOffset,
+                services.store().isDiskFull(),
+                leaseGeneration));
   }
 
   void handleReply(NodeIdentity sender, PeerMessage.HeartbeatReply reply) {
@@ -150,6 +187,10 @@ public final class HeartbeatRounds {
     }
     peer.confirmedSequence = sequence;
     peer.diskFull = reply.diskFull();
+    peer.leaseGeneration = reply.leaseGeneration();
+    if (reply.leaseGeneration() != 0) {
+      peer.sharedLease = services.sharedLeases().openLease(sender);
+    }
     // The lease counts from the request, which is before the grantor starts to count.
     long sendNanos = sendTimes.getSendNanos(sequence);
     int leaseMs = requestedLeaseMs[(int) (sequence % TRACKED_ROUND_COUNT)];
@@ -162,8 +203,30 @@ public final class HeartbeatRounds {
     }
   }
 
+  /** Returns whether shared leases cover this log, so that its own rounds need to ask for none. */
+  private boolean renewSharedLeases(long nowNanos) {
+    boolean isShared = peers.length > 0;
+    for (Peer peer : peers) {
+      isShared &= peer.sharedLease != null && peer.sharedLease.recordUse(peer.activity, nowNanos);
+    }
+    if (!isShared) {
+      return false;
+    }
+    for (Peer peer : peers) {
+      SharedLease lease = Objects.requireNonNull(peer.sharedLease);
+      lease.renewLease(nowNanos);
+      isShared &= peer.applySharedLease();
+      if (peer.leaseExpiryNanos - nowNanos <= 0) {
+        lease.awaitReply(services.flushRequester());
+      }
+    }
+    return isShared;
+  }
+
   private void sendRound(int leaseMs, boolean busy) {
-    long sequence = sendTimes.recordSend(services.scheduler().getMonotonicNanos());
+    long nowNanos = services.scheduler().getMonotonicNanos();
+    busyRoundNanos = busy ? nowNanos : busyRoundNanos;
+    long sequence = sendTimes.recordSend(nowNanos);
     requestedLeaseMs[(int) (sequence % TRACKED_ROUND_COUNT)] = leaseMs;
     sendToMembers(new PeerMessage.Heartbeat(logId, epoch, sequence, leaseMs, busy));
   }

@@ -7,6 +7,9 @@ import java.util.concurrent.TimeUnit;
  * end, so it is as short as the round trip and the rate of appends allow. Any choice is safe.
  */
 final class LeaseDuration {
+  /** With this many unanswered renewals, a head sends only one in a tick. */
+  static final int MAX_PENDING_RENEWAL_COUNT = 8;
+
   private static final int RENEWALS_PER_LEASE = 3;
   private static final long MAXIMUM_NANOS = TimeUnit.MILLISECONDS.toNanos(LeaseGrants.MAX_LEASE_MS);
 
@@ -38,6 +41,11 @@ final class LeaseDuration {
     long sparseNanos = Math.min(RENEWALS_PER_LEASE * (nowNanos - renewalNanos), MAX_SPARSE_NANOS);
     renewalNanos = nowNanos;
     return (int) TimeUnit.NANOSECONDS.toMillis(Math.max(targetNanos, sparseNanos));
+  }
+
+  /** Keeps the time under a shared lease from counting as a gap between appends. */
+  void skipRenewal(long nowNanos) {
+    renewalNanos = nowNanos - targetNanos / RENEWALS_PER_LEASE;
   }
 
   /** Doubles or halves the lease, at most once in a round trip, to keep it at 2 to 8 of them. */

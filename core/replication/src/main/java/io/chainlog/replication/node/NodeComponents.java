@@ -14,6 +14,8 @@ import io.chainlog.replication.MemoryLimits;
 import io.chainlog.replication.PeerMessenger;
 import io.chainlog.replication.SubscriptionLimit;
 import io.chainlog.replication.append.AppendBudget;
+import io.chainlog.replication.append.SealPacer;
+import io.chainlog.replication.chain.SharedLeases;
 import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.replication.destruction.DataDestroyer;
 import io.chainlog.replication.health.PeerHealthMonitor;
@@ -41,6 +43,8 @@ final class NodeComponents implements PeerMessenger {
   private final ByteBudget readAheadBudget;
   private final SubscriptionLimit subscriptionLimit;
   private final PeerHealthMonitor health;
+  private final SharedLeases sharedLeases;
+  private final SealPacer sealPacer;
   private final BulkPacer bulkPacer;
   private final ArchiveSource archiveSource;
   private final WorkScheduler workScheduler;
@@ -75,6 +79,9 @@ final class NodeComponents implements PeerMessenger {
             scheduler,
             new MonitorEnvironment(),
             environment.getMinimumFailureTimeoutNanos());
+    this.sharedLeases =
+        new SharedLeases(this, scheduler, health, store::isDiskFull, this::isFinalized);
+    this.sealPacer = new SealPacer(scheduler, environment.getRoundIntervalNanos());
     this.destroyer = new DataDestroyer(identity, store, table::findChain);
     this.bulkPacer = new BulkPacer(scheduler);
     this.archiveSource =
@@ -144,6 +151,14 @@ final class NodeComponents implements PeerMessenger {
 
   PeerHealthMonitor getHealth() {
     return health;
+  }
+
+  SharedLeases getSharedLeases() {
+    return sharedLeases;
+  }
+
+  SealPacer getSealPacer() {
+    return sealPacer;
   }
 
   long getCopyDeadlineNanos() {

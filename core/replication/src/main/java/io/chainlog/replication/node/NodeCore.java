@@ -166,6 +166,10 @@ public final class NodeCore {
       if (message instanceof PeerMessage.RangeReport && replica.executeDeletionOrder()) {
         replicas.remove(message.logId());
       }
+    } else if (message instanceof PeerMessage.LeaseRequest request) {
+      components.getSharedLeases().handleRequest(sender, request);
+    } else if (message instanceof PeerMessage.LeaseReply reply) {
+      components.getSharedLeases().handleReply(sender, reply);
     } else if (message instanceof PeerMessage.Fetch fetch) {
       components.sendMessage(
           sender,

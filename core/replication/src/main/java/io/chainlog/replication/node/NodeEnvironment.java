@@ -18,6 +18,8 @@ public interface NodeEnvironment {
   /** Requires 46 MB/s for a log of 2 TB. */
   Duration DEFAULT_COPY_DEADLINE = Duration.ofHours(12);
 
+  Duration DEFAULT_ROUND_INTERVAL = Duration.ofMillis(2);
+
   /**
    * Queues a message on a connection to {@code target}, and connects if needed. The message is
    * dropped if another process has that address, the connection fails, or its queue is past a hard
@@ -63,6 +65,11 @@ public interface NodeEnvironment {
   /** Returns the time within which a copy should finish, even if that delays appends. */
   default long getCopyDeadlineNanos() {
     return DEFAULT_COPY_DEADLINE.toNanos();
+  }
+
+  /** Returns the time for which a loaded node may collect appends, or 0. */
+  default long getRoundIntervalNanos() {
+    return DEFAULT_ROUND_INTERVAL.toNanos();
   }
 
   /** Returns the stored {@link ShutdownRecord}, or no bytes. It blocks, before the core starts. */

@@ -458,6 +458,7 @@ final class Replica {
   private void changeRole(@Nullable EpochRole nextRole) {
     EpochRole previousRole = role;
     role = nextRole;
+    leaseGrants.leaveSharedGrant();
     if (nextRole instanceof MemberRole member && member.isHead()) {
       if (appends == null) {
         LOGGER.info("logId={} epoch={}: this node is the head", log.getLogId(), getEpoch());

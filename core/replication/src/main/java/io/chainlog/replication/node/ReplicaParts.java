@@ -61,6 +61,7 @@ final class ReplicaParts {
             node.getFollowerBudget(),
             node.getMemoryLimits(),
             new HeadTerm(),
+            node.getSharedLeases(),
             flushRequester,
             node::requestUrgentPoll);
   }
@@ -158,6 +159,7 @@ final class ReplicaParts {
             node.getClock(),
             node.getHealth(),
             node.getAppendBudget(),
+            node.getSealPacer(),
             new QuotaEnforcer(
                 node.getTable(),
                 log.getLogId(),

@@ -5,6 +5,7 @@ import io.chainlog.kafka.KafkaConfig;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.replication.health.FailureTimeouts;
+import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.transport.ConnectionLimits;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.ListenAddress;
@@ -53,7 +54,7 @@ public record NodeConfig(
 
   public static final int DEFAULT_MAX_PAYLOAD_BYTES = 1 << 20;
 
-  public static final Duration DEFAULT_ROUND_INTERVAL = Duration.ofMillis(2);
+  public static final Duration DEFAULT_ROUND_INTERVAL = NodeEnvironment.DEFAULT_ROUND_INTERVAL;
 
   public static final Duration DEFAULT_FAILURE_TIMEOUT =
       Duration.ofNanos(FailureTimeouts.DEFAULT_MINIMUM_NANOS);
