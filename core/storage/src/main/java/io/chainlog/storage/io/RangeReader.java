@@ -19,7 +19,8 @@ final class RangeReader implements AutoCloseable {
   /** Bounds the bytes of other logs that a read takes from the disk's bandwidth. */
   private static final int MAX_GAP_BYTES = 32 << 10;
 
-  private static final int THREAD_COUNT = 16;
+  /** A disk needs this many requests at a time to reach its rate of small reads. */
+  private static final int THREAD_COUNT = 32;
 
   /** Reads ascending ranges with one request, or a single range of any size. */
   interface SpanSource {
