@@ -216,7 +216,7 @@ public final class AppendPipeline {
   private boolean isSealDue() {
     long nowNanos = services.scheduler().getMonotonicNanos();
     return services.sealPacer().requestSeal(sealNanos, nowNanos, services.flushRequester())
-        && (io.chainlog.replication.Knobs.K[1] == 1 || !services.store().isWriterBusy()
+        && (!services.store().isWriterBusy()
             || nowNanos - sealNanos
                 >= Math.min(
                     services.health().getTimeouts().getTimeoutNanos() / 2, Ticks.TICK_NANOS / 2));

@@ -46,7 +46,7 @@ public final class SealPacer {
    */
   boolean requestSeal(long sealNanos, long nowNanos, Runnable flushRequester) {
     long roundNanos = computeRoundNanos(nowNanos);
-    long elapsedNanos = roundNanos == 0 ? 0 : Math.floorMod(nowNanos + io.chainlog.replication.Knobs.K[5] * io.chainlog.replication.Knobs.OFFSET, roundNanos);
+    long elapsedNanos = roundNanos == 0 ? 0 : Math.floorMod(nowNanos, roundNanos);
     if (roundNanos == 0 || nowNanos - sealNanos > elapsedNanos) {
       return true;
     }
@@ -59,7 +59,6 @@ public final class SealPacer {
 
   /** Returns 0 if the node has no rounds. */
   private long computeRoundNanos(long nowNanos) {
-    if (io.chainlog.replication.Knobs.K[0] >= 0) return io.chainlog.replication.Knobs.K[0] * 1000;
     int logCount = logs.countUsers(nowNanos);
     return connections.countUsers(nowNanos) < MIN_CONNECTION_COUNT || logCount < MIN_LOG_COUNT
         ? 0

@@ -205,7 +205,7 @@ public final class HeartbeatRounds {
 
   /** Returns whether shared leases cover this log, so that its own rounds need to ask for none. */
   private boolean renewSharedLeases(long nowNanos) {
-    boolean isShared = peers.length > 0 && io.chainlog.replication.Knobs.K[2] == 1;
+    boolean isShared = peers.length > 0;
     for (Peer peer : peers) {
       isShared &= peer.sharedLease != null && peer.sharedLease.recordUse(peer.activity, nowNanos);
     }

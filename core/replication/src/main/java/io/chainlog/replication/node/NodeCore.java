@@ -72,7 +72,6 @@ public final class NodeCore {
   private long syncStartNanos;
   private boolean idleTickScheduled;
   private boolean stopping;
-  long syncSlot, wakeSlot;
   private boolean warmingUp;
   private boolean catalogRequested;
   private boolean leaderHalted;
@@ -237,12 +236,7 @@ public final class NodeCore {
       scheduleTick(0);
     }
     flushQueue.flushReplicas();
-    long[] k = io.chainlog.replication.Knobs.K;
-    if (k[6] == 0) store.flushWrites(); else {
-      long n = scheduler.getMonotonicNanos() - k[6] * 1000, r = k[0] * 1000, slot = n - Math.floorMod(n, r);
-      if (slot != syncSlot) { if (!store.isWriterBusy()) { store.flushWrites(); if (store.isWriterBusy()) syncSlot = slot; } }
-      if (slot != wakeSlot) { wakeSlot = slot; scheduler.schedule(slot + r - n, () -> {}); }
-    }
+    store.flushWrites();
     if (!syncInFlight && store.isWriterBusy()) {
       syncInFlight = true;
       syncStartNanos = scheduler.getMonotonicNanos();

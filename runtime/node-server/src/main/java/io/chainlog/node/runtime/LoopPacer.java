@@ -85,6 +85,6 @@ final class LoopPacer {
       windowEntryCount = 0;
     }
     long delayStepCount = isFull ? 0 : runQueueDelayNanos / DELAY_STEP_NANOS;
-    return 1000 * (intervalNanos == 400000 ? io.chainlog.replication.Knobs.K[3] : io.chainlog.replication.Knobs.K[4]) * Math.clamp(delayStepCount, loaded ? 1 : 0, MAX_INTERVAL_COUNT);
+    return intervalNanos * Math.clamp(delayStepCount, loaded ? 1 : 0, MAX_INTERVAL_COUNT);
   }
 }
