@@ -20,6 +20,16 @@ final class RouteAnnouncer {
   /** Each device is examined once in this many ticks, which also paces a rebalance. */
   private static final int SWEEP_TICK_COUNT = 300;
 
+  /** The devices of a failed gateway that move without a report: at once, and in each tick. */
+  private static final int FIRST_MOVE_COUNT = 32;
+
+  private static final int MIN_MOVES_PER_TICK = 8;
+
+  /** All have moved before a stopping gateway exits. */
+  private static final int MAX_MOVE_TICK_COUNT = 80;
+
+  private static final long REPORT_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Bounds the moves of a device between gateways that suspect each other. */
   private static final long MIN_TAKEOVER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -50,8 +60,12 @@ final class RouteAnnouncer {
     /** It grows with each use, because a move restarts an upload that may only be slow. */
     long takeoverWaitMs = FIRST_TAKEOVER_WAIT_MS;
 
-    Watcher(ClientConnection device) {
+    /** Until then, the device counts as waiting for its primary. */
+    long reportExpiryNanos;
+
+    Watcher(ClientConnection device, long nowNanos) {
       this.device = device;
+      this.reportExpiryNanos = nowNanos;
     }
   }
 
@@ -59,10 +73,14 @@ final class RouteAnnouncer {
   private final AssignmentPlanner planner;
   private final Map<ClientConnection, Watcher> watchers = new LinkedHashMap<>();
   private final ArrayDeque<Watcher> unsweptWatchers = new ArrayDeque<>();
+  private final ArrayDeque<Watcher> unmovedWatchers = new ArrayDeque<>();
+  private final PeerGateways peers;
   private int sweepTickCount;
+  private int movesPerTick;
 
   RouteAnnouncer(GatewayContext context, PeerGateways peers) {
     this.context = context;
+    this.peers = peers;
     this.planner = new AssignmentPlanner(peers);
   }
 
@@ -113,9 +131,33 @@ final class RouteAnnouncer {
     }
   }
 
-  /** Moves the devices of unavailable gateways. */
+  /**
+   * Moves the devices of unavailable gateways. Only those that wait move at once, because thousands
+   * of new routes and polls would delay their appends. The sweep replaces unavailable spares.
+   */
   void repairAssignments() {
-    watchers.values().forEach(watcher -> answerPolls(watcher, planner::planRepair));
+    long nowNanos = context.getNowNanos();
+    unmovedWatchers.clear();
+    for (Watcher watcher : watchers.values()) {
+      if (watcher.reportExpiryNanos - nowNanos > 0) {
+        answerPolls(watcher, this::planTakeover);
+      } else if (!peers.isAvailable(GatewayAssignment.decodeEpoch(watcher.epoch).primary())) {
+        unmovedWatchers.add(watcher);
+      }
+    }
+    moveDevices(FIRST_MOVE_COUNT);
+    movesPerTick =
+        Math.max(MIN_MOVES_PER_TICK, Math.ceilDiv(unmovedWatchers.size(), MAX_MOVE_TICK_COUNT));
+  }
+
+  private @Nullable GatewayAssignment planTakeover(GatewayAssignment current) {
+    return peers.isAvailable(current.primary()) ? null : planner.planRepair(current);
+  }
+
+  private void moveDevices(int maxCount) {
+    for (int count = 0; count < maxCount && !unmovedWatchers.isEmpty(); count++) {
+      answerPolls(unmovedWatchers.remove(), this::planTakeover);
+    }
   }
 
   /** Takes over a device that may not reach its primary, although this gateway does. */
@@ -125,6 +167,7 @@ final class RouteAnnouncer {
     if (watcher == null) {
       return;
     }
+    watcher.reportExpiryNanos = context.getNowNanos() + REPORT_VALIDITY_NANOS;
     if (isLogHealthy) {
       // Gateways that only suspect each other cause no late append, so this move undoes none.
       watcher.takeoverMoveCount = -1;
@@ -153,6 +196,7 @@ final class RouteAnnouncer {
   }
 
   void handleTick(boolean reachesAllHeads, long nowNanos) {
+    moveDevices(movesPerTick);
     if (sweepTickCount == 0) {
       sweepTickCount = SWEEP_TICK_COUNT;
       unsweptWatchers.addAll(watchers.values());
@@ -232,6 +276,6 @@ final class RouteAnnouncer {
   }
 
   private Watcher getOrCreateWatcher(ClientConnection device) {
-    return watchers.computeIfAbsent(device, Watcher::new);
+    return watchers.computeIfAbsent(device, _ -> new Watcher(device, context.getNowNanos()));
   }
 }

@@ -47,7 +47,11 @@ final class RoutePoll extends PendingOperation implements ResponseHandler {
    * gateway learns the client's route only from the poll, so an outdated one is replaced.
    */
   void ensureSent(long nowNanos) {
-    if (isHeld() && watch.getLog().isGatewayRoute() && heldEpoch != watch.getLog().getEpoch()) {
+    CachedRoute log = watch.getLog();
+    if (isHeld()
+        && log.isGatewayRoute()
+        && heldEpoch != log.getEpoch()
+        && log.getAddresses().contains(session.getAddress())) {
       cancelPoll();
     }
     if (!isHeld() && (refusalCount == 0 || nowNanos - retryNanos >= 0)) {

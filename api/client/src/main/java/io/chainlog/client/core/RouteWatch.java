@@ -121,12 +121,12 @@ final class RouteWatch {
     if (!log.isGatewayRoute() && (hadOutage || isForReads || !isConnectingToHead())) {
       overdueNanos -= (long) (getExpectedWaitNanos(nowNanos) * jitterFactor);
     }
-    // A client needs its spare gateway anyway, and no backlog of a chain depends on that handshake.
-    if (hasHeadChanged && !log.isGatewayRoute()) {
+    if (hasHeadChanged) {
       // A new head is late because of its backlog, and handshakes with its chain would add to that.
+      // A new gateway has only a part of the former one's.
+      long backlogNanos = log.isGatewayRoute() ? BACKLOG_NANOS / 2 : BACKLOG_NANOS;
       overdueNanos =
-          Math.min(
-              overdueNanos, nowNanos - headChangeNanos - (long) (BACKLOG_NANOS * jitterFactor));
+          Math.min(overdueNanos, nowNanos - headChangeNanos - (long) (backlogNanos * jitterFactor));
     }
     if (overdueNanos >= lateNanos && !log.isGatewayRoute()) {
       overdueNanos -= (long) (computeHandshakeWaitNanos(hadOutage) * jitterFactor);

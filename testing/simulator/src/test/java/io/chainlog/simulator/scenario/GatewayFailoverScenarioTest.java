@@ -166,6 +166,29 @@ class GatewayFailoverScenarioTest extends GatewayScenario {
     runFault(gateway::pauseProcess, MAX_WAIT_MS);
   }
 
+  @RepeatedTest(1)
+  void spreadsTheMovesOfManyIdleDevices() {
+    startChain(3);
+    startGateways(3);
+    int deviceCount = 900;
+    fleet = new Fleet(cluster, deviceCount);
+    IntStream.range(0, deviceCount).forEach(fleet::reconnectDevice);
+    runFor(7_000);
+    var requests = new ArrayList<Object>();
+    network.blockMessages(
+        (from, _, message) -> {
+          if (from.startsWith("device") && message instanceof Request.WatchRoute) {
+            requests.add(message);
+          }
+          return false;
+        });
+    gateway.pauseProcess();
+
+    fleet.runLoad(APPENDS_PER_SECOND, 150);
+    assertThat(requests).hasSizeBetween(1, deviceCount / 4);
+    assertThat(fleet.runLoad(APPENDS_PER_SECOND, 1_000).maxWaitMs()).isLessThan(MAX_WAIT_MS);
+  }
+
   @RepeatedTest(LOAD_SEED_COUNT)
   void keepsTheDevicesWhileAllGatewaysAreSlow() {
     startFleet();
