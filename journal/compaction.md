@@ -35,3 +35,19 @@ The simulator's first failures were in its own checks: it had no rule for `FindS
 
 The first run on real processes compacted once and then never again. I had assumed that a trim is exact, but the store keeps the whole batch at the trim offset, so the compactor waited for ever to see its trim.
 The simulator had missed it, because its one writer made batches of one entry; it now has three. A compacted log now starts at the table's trim offset. The same assumption had made DeleteRecords inside a batch time out.
+
+Two of 400 further seeds timed out, because the test restarted no node whose graceful stop ended after the faults. With a supervisor, as in the random runs, 1,000 seeds pass.
+`remove-tombstone-with-its-value` fails 32 of the 50 scenario runs, and `append-snapshot-of-outdated-state` 3.
+
+## Measured
+
+One run on three shared cores, through a gateway, while a node was killed every 10 s: librdkafka wrote 2,000,000 records of 200 bytes to 100,000 skewed keys in two logs, 5% of them tombstones.
+Each restore equalled the acknowledged state.
+
+| Restore | Records | Time |
+| --- | --- | --- |
+| At the end of the load | 1,886,068 | 16.3 s |
+| 15 s later | 99,823 | 1.7 s |
+| After the tombstones had expired | 94,886 | 1.4 s |
+
+A replica then held 30.6 MB, for 400 MB of values. On these cores the compactor did not keep up with 62,000 records a second; its own rate is not measured.

@@ -27,3 +27,10 @@ A deletion of an unknown key succeeds, because MirrorMaker deletes each config t
 
 80 members with 300 topics stored more than `max-payload`, and rebalanced for ever. Compression would move the limit, and needs a format version; several entries would need an atomic switch between them.
 Such a group is now stored without its members. That still fences a former coordinator, and costs one rebalance at a failover.
+
+With 80 members and 300 topics, the group delivered all records after 8.1 s, and 4.5 s after its coordinator was killed (one run).
+
+## The real tools
+
+Each ran once while a node was killed about every 11 s, and passed: Streams (stateless, count, repartition, purge, window, restore, join), distributed Connect, MirrorMaker from Kafka 4.4 and from chainlog,
+and Flink and Spark with event time. Of 31 admin calls, 7 still fail: added partitions, the offset of the highest timestamp, a name of 236 characters, and descriptions of log directories, quotas, producers and reassignments.

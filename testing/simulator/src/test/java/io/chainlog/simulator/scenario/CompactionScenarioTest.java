@@ -8,9 +8,11 @@ import io.chainlog.simulator.RecoveryCheck;
 import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.compaction.CompactionWorkload;
 import io.chainlog.simulator.compaction.RestoringReader;
 import io.chainlog.simulator.fault.FaultInjector;
+import io.chainlog.simulator.runtime.EventLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +41,7 @@ final class CompactionScenarioTest extends Scenario {
     runFor(6000);
     faults.stopFaults();
     workload.stopLoad();
+    restartStoppedNodes();
 
     new RecoveryCheck(cluster, operator).waitUntilChainsAreWhole();
     appendAndWait("key-0", new byte[1]);
@@ -93,6 +96,12 @@ final class CompactionScenarioTest extends Scenario {
     waitUntil("the chains are whole", operator::areChainsWhole);
     workload = new CompactionWorkload(cluster, operator, config);
     log = workload.getLog();
+  }
+
+  /** Acts as a supervisor, because a graceful stop can finish after the faults have ended. */
+  private void restartStoppedNodes() {
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+    loop.schedule(EventLoop.convertMillis(20), this::restartStoppedNodes);
   }
 
   private void appendAndWait(String key, byte[] payload) {
