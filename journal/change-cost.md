@@ -61,6 +61,28 @@ median other replica, plus as much again for each 10,000 appends/s, and at most 
 
 A closed connection needs no delay.
 
+## Real processes
+
+One 32-core AMD EPYC machine with one ext4 disk, every member syncing. `failover-short.json` and `gray-failures-short.json` ran side by side on 16 cores each, in three runs that alternated with 1.1.0.
+The first run of the new code waited 92 s in all for its host, and the others 1 to 33 s. Worst append in ms; all histories passed.
+
+| Fault | 1.1.0 | `bf631831` |
+| --- | --- | --- |
+| The middle pauses | 52; 60; 42 | 78; 56; 47 |
+| It crashes | 33; 29; 56 | 56; 27; 29 |
+| The tail is cut off | 35; 42; 55 | 101; 41; 38 |
+| A disk stalls | 33; 84; 53 | 101; 60; 55 |
+| The head crashes | 78; 141; 94 | 201; 96; 41 |
+| The head pauses | 78; 134; 67 | 220; 97; 84 |
+| The middle stutters | 46; 50; 55 | 60; 46; 39 |
+| A disk takes 10 ms longer | 33; 36; 25 | 35; 31; 36 |
+| The middle's links take 10 ms longer | 37; 80; 35 | **70; 70; 68, and it stayed** |
+| The head's link to its clients is narrow | 237; 1,253; 228 | **358; 375; 336** |
+
+The member with slow links stayed because the benchmark's delay announced each read before it delivered the bytes. A node takes that for a part of a TLS record, so for a slow transfer, which excuses a long round trip.
+My first guess had been the cost. The same signal reported 1,437 bytes/s, which would have let a backoff keep a frozen member for 1 s again, so a link now counts as at least as fast as its log.
+The narrow link needs 0.5 s of evidence after commits have fallen; that was not changed.
+
 ## Stolen processor time
 
 In a rehearsal on separate machines, a follower whose host stole 3.3 of 8 cores answered every echo, so it counted as busy, and its log fell 9 s behind. Its replacement had lost 3.9 cores.

@@ -183,3 +183,9 @@ controllers is 0.5 cores, and **it is missed**. Each row is one run.
 Each standby's report had counted as urgent. The core's wake-ups fell from 690 to 190 a second and its time from 0.106 to 0.093 cores, which the noise
 of the socket threads hides. Those take 0.31 to 0.36 cores, of which a profile finds about an eighth in Java. The rest is a read and a write for each poll, with
 the loopback delivery. Each follower takes 0.03. Only fewer polls would help, and their interval bounds several timeouts, so it was not changed.
+
+## A loss among 1,024 busy logs
+
+With 4 of 150 nodes lost, each suspicion marked all 20 to 27 logs of its reporter, and most nodes report one. So the leader planned nearly all 1,024 logs, at 0.2 ms each, in several rounds before the last of about 80 epochs.
+A suspicion now marks only the logs that its suspect holds, and a decision computes each replica's removal plan once. With five controllers and the pollers on 3 cores of a busy machine, the last failure's epoch came
+162 ms after the loss, against 1,578 and 2,521 ms before (one and two runs, the two changes together).
