@@ -9,12 +9,12 @@ import io.chainlog.kafka.admin.TopicAdmin;
 import io.chainlog.kafka.admin.TopicApis;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
-import io.chainlog.kafka.data.ArchiveFetches;
 import io.chainlog.kafka.data.Fetch;
 import io.chainlog.kafka.data.LeaderEpochApi;
 import io.chainlog.kafka.data.ListOffsetsApi;
 import io.chainlog.kafka.data.ProduceApi;
 import io.chainlog.kafka.data.ProducePolicy;
+import io.chainlog.kafka.data.RetainedReads;
 import io.chainlog.kafka.group.DeletionApis;
 import io.chainlog.kafka.group.GroupCoordinator;
 import io.chainlog.kafka.group.MembershipApis;
@@ -77,7 +77,7 @@ public final class KafkaGateway implements AutoCloseable {
   private final TopicAdmin.CallerRelay adminRelay;
   private final MemoryGate produceMemory;
   private final MemoryGate fetchMemory;
-  private final ArchiveFetches archiveFetches;
+  private final RetainedReads retainedReads;
 
   public KafkaGateway(
       KafkaConfig config,
@@ -90,7 +90,7 @@ public final class KafkaGateway implements AutoCloseable {
     long heapBytes = MemoryBudget.getProcessBudget().getBytes(MemoryBudget.Part.KAFKA);
     produceMemory = new MemoryGate(Math.min(heapBytes / 2, MAX_PRODUCE_MEMORY_BYTES));
     fetchMemory = new MemoryGate(heapBytes / 2);
-    archiveFetches = new ArchiveFetches(cluster, heapBytes / 2);
+    retainedReads = new RetainedReads(cluster, heapBytes / 2);
   }
 
   public void startListening(SecurityContext security, int maxConnectionCount) throws IOException {
@@ -134,7 +134,7 @@ public final class KafkaGateway implements AutoCloseable {
         11,
         FetchRequestData.class,
         (exchange, request) ->
-            new Fetch(cluster, fetchMemory, archiveFetches, exchange, request).runFetch());
+            new Fetch(cluster, fetchMemory, retainedReads, exchange, request).runFetch());
     apis.addApi(
         ApiKeys.LIST_OFFSETS,
         1,

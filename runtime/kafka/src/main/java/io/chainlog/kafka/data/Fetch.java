@@ -23,7 +23,7 @@ import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
  * yields too little, it waits for a new entry and starts again. There are no fetch sessions.
  */
 public final class Fetch {
-  private static final int MAX_RESPONSE_BYTES = 4 << 20;
+  private static final int MAX_RESPONSE_BYTES = 8 << 20;
   private static final int MAX_WAIT_MS = 30_000;
 
   /** Bounds the memory of reads whose entries no longer fit into the response. */
@@ -47,7 +47,7 @@ public final class Fetch {
   public Fetch(
       ClusterAccess cluster,
       MemoryGate memory,
-      ArchiveFetches archiveFetches,
+      RetainedReads retainedReads,
       KafkaExchange exchange,
       FetchRequestData request) {
     this.cluster = cluster;
@@ -63,7 +63,7 @@ public final class Fetch {
       for (FetchRequestData.FetchPartition partition : topic.partitions()) {
         exchange.checkFirstMention(new LogName(topic.topic(), partition.partition()));
         partitions.add(
-            new PartitionFetch(client, archiveFetches, topic.topic(), partition, request.rackId()));
+            new PartitionFetch(client, retainedReads, topic.topic(), partition, request.rackId()));
       }
     }
   }
@@ -89,8 +89,7 @@ public final class Fetch {
       exchange.holdMemory(memory, recordBytes);
       return CompletableFuture.completedFuture(recordBytes);
     }
-    List<PartitionFetch> group =
-        unread.subList(0, Math.min(unread.size(), MAX_CONCURRENT_READ_COUNT));
+    List<PartitionFetch> group = selectGroup(unread, maxBytes - recordBytes);
     var admission = new CompletableFuture<Boolean>();
     Runnable admitGroup =
         () -> {
@@ -115,19 +114,33 @@ public final class Fetch {
             cluster.loop());
   }
 
+  private static List<PartitionFetch> selectGroup(List<PartitionFetch> unread, int freeBytes) {
+    int count = 0;
+    for (long byteCount = 0;
+        byteCount < freeBytes && count < Math.min(unread.size(), MAX_CONCURRENT_READ_COUNT);
+        count++) {
+      byteCount += unread.get(count).estimateReadBytes();
+    }
+    return unread.subList(0, count);
+  }
+
   private int addEntries(
       List<PartitionFetch> group, List<List<LogEntry>> results, int previousBytes) {
     int recordBytes = previousBytes;
-    for (int index = 0; index < group.size() && recordBytes < maxBytes; index++) {
+    for (int index = 0; index < group.size(); index++) {
+      PartitionFetch partition = group.get(index);
       List<LogEntry> entries = results.get(index);
       // Only the first record of a response may exceed its limit.
-      if (recordBytes > 0
-          && !entries.isEmpty()
-          && entries.getFirst().getPayloadLength() > maxBytes - recordBytes) {
-        return maxBytes;
+      if (recordBytes >= maxBytes
+          || (recordBytes > 0
+              && !entries.isEmpty()
+              && entries.getFirst().getPayloadLength() > maxBytes - recordBytes)) {
+        recordBytes = Math.max(recordBytes, maxBytes);
+      } else {
+        partition.addEntries(entries, maxBytes - recordBytes);
+        recordBytes += partition.getRecordBytes();
       }
-      group.get(index).addEntries(entries, maxBytes - recordBytes);
-      recordBytes += group.get(index).getRecordBytes();
+      partition.readAhead(entries);
     }
     return recordBytes;
   }

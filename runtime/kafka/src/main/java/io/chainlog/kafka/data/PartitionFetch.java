@@ -38,20 +38,21 @@ final class PartitionFetch {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionFetch.class);
 
   private final ChainlogClient client;
-  private final ArchiveFetches archiveFetches;
+  private final RetainedReads retainedReads;
   private final LogName log;
   private final FetchPartition request;
   private final String clientRack;
   private PartitionData response = new PartitionData();
   private long nextOffset;
   private int logId;
+  private long epoch;
   private long firstOffset;
 
   /** The nodes may have trimmed the offsets below this, and then serve them from the archive. */
   private long trimOffset;
 
   /** The read at an offset below {@code trimOffset}. */
-  private @Nullable CompletableFuture<ReadResult> archiveRead;
+  private @Nullable CompletableFuture<List<LogEntry>> archiveRead;
 
   /** The end of the entries that {@link #watchLog} has seen. */
   private volatile long deliveredEndOffset;
@@ -61,12 +62,12 @@ final class PartitionFetch {
 
   PartitionFetch(
       ChainlogClient client,
-      ArchiveFetches archiveFetches,
+      RetainedReads retainedReads,
       String topic,
       FetchPartition request,
       String clientRack) {
     this.clientRack = clientRack;
-    this.archiveFetches = archiveFetches;
+    this.retainedReads = retainedReads;
     this.client = client;
     this.log = new LogName(topic, request.partition());
     this.request = request;
@@ -119,7 +120,7 @@ final class PartitionFetch {
     archiveRead =
         hasFailed() || isRedirected() || nextOffset >= trimOffset
             ? null
-            : archiveFetches.startRead(logId, nextOffset, this::sendRead);
+            : retainedReads.startRead(getPosition(), this::sendRead);
   }
 
   int getRecordBytes() {
@@ -141,6 +142,7 @@ final class PartitionFetch {
               logId = topic.logIds().get(log.index());
               firstOffset = topic.getFirstOffset();
               ChainConfiguration chain = exchange.getView().findChain(log);
+              epoch = chain == null ? 0 : chain.epoch();
               trimOffset =
                   chain != null && ArchiveReference.isServed(topic) ? chain.trimOffset() : 0;
               localAddress = exchange.getView().findLocalSource(topic, log.index());
@@ -193,27 +195,70 @@ final class PartitionFetch {
 
   /** Returns the entries that {@link #addEntries} takes, or none after a failure. */
   CompletableFuture<List<LogEntry>> readEntries() {
-    return (archiveRead != null ? archiveRead : sendRead())
-        .thenApply(ReadResult::entries)
+    return (archiveRead != null ? archiveRead : takeReadAhead())
         .exceptionallyCompose(failure -> recordFailure(failure).thenApply(_ -> List.of()));
   }
 
-  private CompletableFuture<ReadResult> sendRead() {
+  private CompletableFuture<List<LogEntry>> takeReadAhead() {
+    CompletableFuture<List<LogEntry>> read = retainedReads.takeRead(getPosition());
+    if (read == null || read.isCompletedExceptionally()) {
+      return sendRead();
+    }
+    // Another consumer's read may have started after this fetch's query of the range.
+    long endOffset = response.highWatermark();
+    return read.thenApply(
+        entries ->
+            entries.isEmpty() || entries.getLast().getOffset() < endOffset
+                ? entries
+                : entries.stream().takeWhile(entry -> entry.getOffset() < endOffset).toList());
+  }
+
+  private RetainedReads.Position getPosition() {
+    return new RetainedReads.Position(logId, epoch, nextOffset);
+  }
+
+  /** Assumes entries of 1 KiB. */
+  long estimateReadBytes() {
+    return Math.min(response.highWatermark() - nextOffset, Fetch.READ_BYTES >> 10) << 10;
+  }
+
+  /**
+   * Prepares the next fetch of a consumer that is behind. {@code entries} were read for this one,
+   * and are used if the response has less than half of them.
+   */
+  void readAhead(List<LogEntry> entries) {
+    if (hasFailed() || entries.isEmpty() || nextOffset >= response.highWatermark()) {
+      return;
+    }
+    List<LogEntry> unused =
+        entries.stream().dropWhile(entry -> entry.getOffset() < nextOffset).toList();
+    retainedReads.readAhead(
+        getPosition(),
+        2 * unused.size() > entries.size()
+            ? () -> CompletableFuture.completedFuture(unused)
+            : this::sendRead);
+  }
+
+  private CompletableFuture<List<LogEntry>> sendRead() {
     int entryCount = (int) Math.min(Integer.MAX_VALUE, response.highWatermark() - nextOffset);
-    return localAddress == null
-        ? client.read(log, nextOffset, entryCount)
-        : client
-            .readFromMember(localAddress, log, nextOffset, entryCount)
-            .exceptionallyCompose(
-                failure ->
-                    CompactedOffsetMessage.findMessage(failure) == null
-                        ? CompletableFuture.failedFuture(failure)
-                        : client.read(log, nextOffset, entryCount));
+    // A read ahead can fail after this fetch has moved on.
+    long offset = nextOffset;
+    CompletableFuture<ReadResult> read =
+        localAddress == null
+            ? client.read(log, offset, entryCount)
+            : client
+                .readFromMember(localAddress, log, offset, entryCount)
+                .exceptionallyCompose(
+                    failure ->
+                        CompactedOffsetMessage.findMessage(failure) == null
+                            ? CompletableFuture.failedFuture(failure)
+                            : client.read(log, offset, entryCount));
+    return read.thenApply(ReadResult::entries);
   }
 
   void addEntries(List<LogEntry> entries, int maxBytes) {
     if (archiveRead != null) {
-      archiveFetches.removeRead(logId, nextOffset);
+      var _ = retainedReads.takeRead(getPosition());
       archiveRead = null;
     }
     int leaderEpoch = LeaderEpochs.normalizeEpoch(request.currentLeaderEpoch());
