@@ -82,3 +82,26 @@ Each batch is one disk request. A C program read one record in 64 with direct I/
 
 The disk serves about 90,000 requests a second, so the surplus bytes of whole pages are not the limit: the size of a batch is. `RangeReader` now has 32 threads instead of 16, and rounds
 put seven entries instead of three in a batch of `average.json`. Rewriting ended files log by log would also help logs with few appends, and was not built because it doubles the bytes written.
+
+In the store (`ScaleBenchmark`, 1 KB entries, one read of 1 MiB at a time, a quiet disk), two samples each, in MB/s:
+
+| Stored as | 16 threads | 32 threads | Share of a log alone |
+| --- | --- | --- | --- |
+| Alone | 779, 774 | 792, 743 | |
+| One of 64, batches of 3 | 154, 162 | 179, 180 | 23% |
+| One of 64, batches of 7 | 270, 244 | 323, 267 | 38% |
+
+The target of 70% is missed. A subscription has six reads in flight, and was not measured.
+
+## Result beside 1.1.0
+
+Alternating runs of e15f2134 and 572b149b. Those of `average.json` had the history check, and passed. The host took about 1.2 cores from those of 1.1.0 and 0.1 from the others, which raises latency and lowers CPU time.
+
+| | 1.1.0 | With these changes |
+| --- | --- | --- |
+| `average.json`: CPU µs; p50; p99 ms | 78.6, 77.5; 9.2, 8.8; 31, 25 | 78.6, 77.3; 8.1, 7.9; 22, 20 |
+| `many-logs.json`, one unchecked run: the same | 120; 28; 151 | 122; 37; 243 |
+| Its delivery p99 | 180 | 1,360 |
+
+**Both targets are missed, and no gain over 1.1.0 is shown.** The sweeps show gains only against the code just before these changes. On `many-logs.json` that code was far slower than this run of 1.1.0, so
+this release has probably added a cost for each log, which is not traced. Both versions saturate their core threads there. The next step is to divide a node's logs among several core threads.

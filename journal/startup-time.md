@@ -56,6 +56,8 @@ own `-Xmn64m`, which left 64 KiB of old generation for the cache's heap objects.
 | `-XX:SharedArchiveFile` with the same cache | Equally fatal, and it conflicts with `-XX:AOTMode`. |
 | **A cache without linked classes** | The JVM starts without the heap objects. `append --help` took 0.49 to 0.55 s against 0.59 to 0.83 s (three alternating runs of five calls on four shared cores), because no server class is loaded eagerly. `cluster start` took 15.8 and 16.9 s against 14.1 and 14.4 on those cores. |
 
+Classes now load at their first use. In one run each on a quiet machine, a crashed head, a crashed middle and a paused head cost 48, 25 and 115 ms, against 49, 20 and 114 in 1.1.0.
+
 The script also omits `-Xmn64m` if the user sizes the heap, and the cache if the user gives an option of class sharing, which the JVM refuses beside it.
 
 ## Large inputs
