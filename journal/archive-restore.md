@@ -25,3 +25,12 @@ no copy of entries, no write by a drill, and appends within 60 s. A log of 13 mo
 - I left the restored log's three members in its first epoch. The controllers then took an empty one for complete, and a handover made it head before it had aligned: the log was empty. One of 30 seeds found it.
 - The footer's trim offset was not a safe start for checkpoints. An object could end before the copies of the compaction whose trim it recorded. Only an object that reaches the log's end records it now.
 - A replica asked for ids up to the start of a gap, where no summary ends, and the objects there had expired. Four of 30 seeds found it.
+- The request lists every log, and nodes refused it above 16 KiB, at about 100 logs. An admin of all topics may now send 1 MiB. Ratis's 4 MiB for a command then allow about 2,800 logs.
+- The gap is 15,000 batches for each log, all in memory until they commit. With 128 logs, two of three nodes with 256 MiB heaps ran out of memory. A gap batch with a 64-bit count
+  would remove the cause, but changes the stored format. The controllers now start about one such log for each node at a time (`GapPacer`). A new topic of a restored cluster has the same gap, and is not paced.
+
+## Measured
+
+Three nodes, a controller, MinIO and the command shared 3 cores of a machine with a load average of about 40. One run each.
+130 logs, one with 218,901 entries of 100 clients in 374 objects, and 101 checkpoints after 218,900 saves: `archive restore --yes` returned after 37 s with `--until`,
+and after 40 s for a second restore that followed an expiry. Without the pacing, it did not finish. An archive of months was not built; `ArchiveRestoreTest` checks that the highest ids of a log take under 5% of its bytes.

@@ -7,6 +7,7 @@ import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.RestoredTopic;
 import io.chainlog.protocol.TopicNames;
 import java.util.Collections;
@@ -50,6 +51,24 @@ class ArchiveRestoreControlTest {
     applyRequest(new AdminRequest.ResumeArchive(false));
     assertThat(findTopic("parcels").archive().isWritable()).isTrue();
     assertThat(findTopic(TopicNames.CHECKPOINTS).archive().url()).isEqualTo(URL);
+  }
+
+  @Test
+  void startsOnlyAFewLogsAtATime() {
+    var emptyLog = new RestoredTopic.RestoredLog(0, 0, 0, LogPosition.ZERO, 0);
+    applyRequest(
+        createRestore(
+            new RestoredTopic(
+                URL, createTopic("parcels", 0, 40).topic(), Collections.nCopies(40, emptyLog))));
+
+    cluster.waitUntil(
+        20_000,
+        () -> {
+          List<LogStatus> logs = cluster.getStatus().logs();
+          assertThat(logs.stream().filter(log -> !log.active() && log.members().size() > 1).count())
+              .isLessThanOrEqualTo(4);
+          return logs.stream().allMatch(LogStatus::active);
+        });
   }
 
   @Test

@@ -23,6 +23,8 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.RestoredTopic;
 import io.chainlog.launcher.AdminClient;
+import io.chainlog.launcher.AdminRequestException;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.TopicNames;
 import java.time.Duration;
 import java.time.Instant;
@@ -244,20 +246,36 @@ final class ArchiveRestoreCommand {
     AdminClient admin = connection.connectAdmin();
     long progressNanos = System.nanoTime() + PROGRESS_INTERVAL_NANOS;
     while (true) {
-      List<LogStatus> waiting =
-          admin.fetchStatus().logs().stream().filter(log -> !log.active()).toList();
-      if (waiting.isEmpty()) {
+      String reason = findWaitReason(admin);
+      if (reason == null) {
         return;
       }
       if (System.nanoTime() - progressNanos > 0) {
         progressNanos += PROGRESS_INTERVAL_NANOS;
-        LogStatus first = waiting.getFirst();
-        System.err.printf(
-            "Waiting for %d logs; %s/%d: %s; see chainlog cluster status%n",
-            waiting.size(), first.topic(), first.log(), first.waitReason());
+        System.err.println("Waiting for " + reason + "; see chainlog cluster status");
       }
       Thread.sleep(POLL_INTERVAL);
     }
+  }
+
+  private static @Nullable String findWaitReason(AdminClient admin) {
+    List<LogStatus> waiting;
+    try {
+      waiting = admin.fetchStatus().logs().stream().filter(log -> !log.active()).toList();
+    } catch (AdminRequestException | ChainlogException e) {
+      if (e instanceof ChainlogException failure
+          && failure.getErrorCode() == ErrorCode.PERMISSION_DENIED) {
+        throw e;
+      }
+      return "the status: " + e.getMessage();
+    }
+    return waiting.stream()
+        .findFirst()
+        .map(
+            log ->
+                "%d logs, such as %s/%d: %s"
+                    .formatted(waiting.size(), log.topic(), log.log(), log.waitReason()))
+        .orElse(null);
   }
 
   private static List<Position> listPositionsPastEnd(
