@@ -95,6 +95,9 @@ Of the time that the 20 nodes of two runs demanded, hosts withheld 0 to 41% for 
 | Find the bottleneck from the followers' lags | Not built. Polls differ by 100 ms in age, which is as much as the delay to be found. |
 | **A starved node loses a role once that log's appends wait 100 ms** | Chosen. The wait is the head's uncommitted entries over its rate, which its polls already carry. |
 
+At full size (400,000 appends/s on 80 nodes), three logs waited 450 to 700 ms under heads with 40 to 50% steal, one of them 10 s after its node had been replaced as slow in another log. A node with about 35% was recruited three times, because it had the least work.
+So the threshold fell from 45 to 40%, a starved head that its peers find slow hands over despite its backlog, and recruits are ranked by steal before work. That had not run on separate machines when this was written.
+
 `StarvedNodeTest` covers it in the planners' model. The simulator has no steal time.
 
 Removing the rule for brief disk stalls also removed a side effect: a member that nobody suspects was never swapped at `LATE`. When head and middle were cut off together, their survivor was then swapped out, and the log waited 1 s. That condition is now explicit.

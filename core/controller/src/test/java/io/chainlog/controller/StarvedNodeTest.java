@@ -2,6 +2,7 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.Suspicion;
 import org.junit.jupiter.api.Test;
 
 /** A log at 20,000 appends a second, on virtual machines whose hosts steal processor time. */
@@ -54,6 +55,20 @@ class StarvedNodeTest extends LoadFixture {
   }
 
   @Test
+  void movesStarvedHeadThatItsPeersFindSlowDespiteItsBacklog() {
+    startBusyLog(7);
+    ModelNode head = cluster.getMember(0);
+    head.setStealPercent(42);
+    head.hasBacklog = true;
+    cluster.runFor(1000);
+    assertThat(cluster.getChanges()).isEmpty();
+
+    head.slowness = Suspicion.Slowness.PRESENT;
+
+    cluster.waitUntil(200, () -> !cluster.getMember(0).equals(head));
+  }
+
+  @Test
   void replacesFailedMemberWithASpareInsteadOfAStarvedStandby() {
     startBusyLog(6);
     ModelNode standby = cluster.getNode(listStandbyIds(cluster.getLog()).getFirst());
@@ -64,6 +79,25 @@ class StarvedNodeTest extends LoadFixture {
     cluster.runFor(30_000);
 
     assertThat(cluster.getMemberIds()).hasSize(3).doesNotContain(standby.id);
+  }
+
+  @Test
+  void recruitsTheSpareWithTheLeastStolenTime() {
+    startBusyLog(12);
+    ModelNode standby = cluster.getNode(listStandbyIds(cluster.getLog()).getFirst());
+    ModelNode quietSpare =
+        cluster.nodes.stream()
+            .filter(node -> !node.equals(standby) && !cluster.getMemberIds().contains(node.id))
+            .findFirst()
+            .orElseThrow();
+    cluster.nodes.forEach(node -> node.setStealPercent(node.equals(quietSpare) ? 5 : 30));
+    standby.killProcess();
+    cluster.runFor(1000);
+
+    cluster.getMember(1).killProcess();
+    cluster.runFor(3000);
+
+    assertThat(cluster.getMemberIds()).contains(quietSpare.id);
   }
 
   @Test

@@ -57,7 +57,7 @@ final class HandoverPlanner {
 
   private static @Nullable String findFault(
       ChainHealth health, ReplicaView head, HeadFaultReport faultReport) {
-    if (isStarvedBottleneck(health.getView(), head.node())) {
+    if (isStarvedBottleneck(health, head)) {
       return head.node().formatStarvation();
     }
     // The report of a head that is too busy to poll on time may be outdated.
@@ -86,12 +86,15 @@ final class HandoverPlanner {
   }
 
   /** Unlike any other busy head, it would leave its backlog to a faster node. */
-  private static boolean isStarvedBottleneck(ChainView view, NodeView head) {
+  private static boolean isStarvedBottleneck(ChainHealth health, ReplicaView member) {
+    ChainView view = health.getView();
+    NodeView head = member.node();
     return head.health().starved()
         && view.hasBacklog()
         && view.epochAgeMs() >= Timeouts.LIVE_MS
         && !view.inBackoff()
         && (head.isSaturated()
+            || health.isSlow(member, Suspicion.Slowness.PRESENT)
             || view.estimateCommitDelayMs() + head.getDelay().clientMicros() / 1000
                 >= Timeouts.STARVED_DELAY_MS);
   }

@@ -145,7 +145,8 @@ final class HeadBalancer {
 
   /** The work per core does not show other programs, so the measured utilization has a veto. */
   private boolean keepsWorkBelow(NodeView target, double ratio) {
-    return computeWorkAsHead(target) < ratio * loads.computeWorkPerCore(head, 0)
+    return target.rankSteal() <= head.rankSteal()
+        && computeWorkAsHead(target) < ratio * loads.computeWorkPerCore(head, 0)
         && ((head.isSaturated() && target.isSaturated())
             || Headroom.predictPercent(target, head, load.getHeadWork(), loads)
                 < NodeView.SATURATED_PERCENT);

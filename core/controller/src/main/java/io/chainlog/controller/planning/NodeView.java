@@ -30,6 +30,8 @@ public record NodeView(
   /** The utilization at which a node can no longer work off a backlog in time. */
   static final int SATURATED_PERCENT = 85;
 
+  private static final int STEAL_STEP_PERCENT = 20;
+
   public NodeIdentity getIdentity() {
     return node.getIdentity();
   }
@@ -78,6 +80,11 @@ public record NodeView(
 
   public boolean isSlow() {
     return health.slow() || health.starved();
+  }
+
+  /** Returns its stolen time in steps, so that small differences are ties. */
+  int rankSteal() {
+    return getUtilization().stealPercent() / STEAL_STEP_PERCENT;
   }
 
   String formatStarvation() {

@@ -169,6 +169,7 @@ public final class Placement {
                 .thenComparingLong(replica -> -replica.getStoredBytes())
                 .thenComparing(replica -> replica.report() == null)
                 .thenComparing(replica -> load.isSignificant() && replica.node().isSaturated())
+                .thenComparingInt(replica -> load.isSignificant() ? replica.node().rankSteal() : 0)
                 .thenComparingInt(
                     replica -> load.isSignificant() ? rankWork(replica.node(), load.work()) : 0)
                 .thenComparingInt(replica -> getLoads().countReplicas(replica.getId()))

@@ -17,7 +17,7 @@ final class NodeHealthIndex {
   private static final int MIN_REPORTER_COUNT = 2;
 
   /** Healthy virtual machines lose up to a third of their time for minutes. */
-  private static final int MIN_STARVED_PERCENT = 45;
+  private static final int MIN_STARVED_PERCENT = 40;
 
   private record Report(String reporterId, String suspectId, Suspicion suspicion) {}
 
