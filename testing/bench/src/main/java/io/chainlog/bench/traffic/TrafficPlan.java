@@ -21,6 +21,9 @@ public final class TrafficPlan {
   /** Bounds the weight of a delivery sample, so that no single entry determines a percentile. */
   private static final double MIN_SAMPLED_FRACTION = 0.02;
 
+  /** The clients that all owners together reserve. With routing by key, no two can share one. */
+  private static final double MAX_RESERVED_FRACTION = 1.0 / 3;
+
   private final Workload workload;
   private final Shard shard;
 
@@ -157,10 +160,11 @@ public final class TrafficPlan {
   private Map<Integer, Integer> reserveOwnerClients(double[] logShares) {
     var ownerByClient = new TreeMap<Integer, Integer>();
     var reservedShares = new double[logShares.length];
+    double fraction = Math.min(MIN_SAMPLED_FRACTION, MAX_RESERVED_FRACTION / shard.count());
     for (int rank = clientsByShare.length - 1; rank >= 0; rank--) {
       int client = clientsByShare[rank];
       for (int log : listLogs(client)) {
-        if (reservedShares[log] < MIN_SAMPLED_FRACTION * logShares[log]) {
+        if (reservedShares[log] < fraction * logShares[log]) {
           int owner = shard.findOwnerIndex(log);
           ownerByClient.put(client, owner);
           Arrays.stream(listLogs(client))

@@ -129,6 +129,23 @@ class TrafficTest {
   }
 
   @Test
+  void givesClientsToEachOfManyShards() {
+    Workload workload =
+        WorkloadParser.parseWorkload(
+            """
+            {"cluster": {"logs": 64}, "clients": {"count": 5000, "skew": 0.4, "logs_per_client": 64}}
+            """);
+
+    var plan = new TrafficPlan(workload, new Shard(59, 60));
+
+    double share =
+        Arrays.stream(plan.listShardClients())
+            .mapToDouble(client -> 64 * plan.getShare(client, 0))
+            .sum();
+    assertThat(share).isBetween(0.8 / 60, 1.2 / 60);
+  }
+
+  @Test
   void arrivalsArePoissonAtEachPhasesRate() {
     Workload workload =
         WorkloadParser.parseWorkload(
