@@ -3,8 +3,10 @@ package io.chainlog.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.archive.read.ArchivedRequestIds;
+import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.protocol.ErrorCode;
@@ -15,6 +17,7 @@ import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.CommittedEntry;
+import io.chainlog.simulator.runtime.Network;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -66,6 +69,29 @@ class ArchiveRestoreScenarioTest extends ArchivedScenario {
     assertRestoredLog();
     assertThat(appendEntry(9)).isEqualTo(log.getCommitOffset() - 1);
     resumeAndCheckArchive();
+  }
+
+  @RepeatedTest(3)
+  void recoversTheEndAgainIfTheFirstHeadFailsBeforeAnyMemberHasIt() {
+    archiveEntries(10);
+    AdminRequest restore = destroyCluster(ALL_ENTRIES);
+    long formerEpoch = getChain().epoch();
+    Network.Rule rule =
+        network.dropMessages((_, _, message) -> message instanceof PeerMessage.Follow);
+    assertThat(commitRequest(restore)).isTrue();
+    waitUntil(
+        "an epoch has started",
+        () ->
+            getChain().epoch() > formerEpoch
+                && getChain().mode() == ChainConfiguration.Mode.RUNNING);
+
+    SimulatedNode head = getMembers().getFirst();
+    head.crashProcess();
+    network.removeRule(rule);
+
+    assertThat(appendEntry(5)).isEqualTo(5);
+    head.startProcess();
+    assertRestoredLog();
   }
 
   @RepeatedTest(3)
