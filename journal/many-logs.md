@@ -104,4 +104,7 @@ Alternating runs of e15f2134 and 572b149b. Those of `average.json` had the histo
 | Its delivery p99 | 180 | 1,360 |
 
 **Both targets are missed, and no gain over 1.1.0 is shown.** The sweeps show gains only against the code just before these changes. On `many-logs.json` that code was far slower than this run of 1.1.0, so
-this release has probably added a cost for each log, which is not traced. Both versions saturate their core threads there. The next step is to divide a node's logs among several core threads.
+this release has probably added a cost for each log, and both versions saturate their core threads there.
+
+One profile of each (256 logs, three nodes, four shared cores) shows a part of it: `Replica.handleTick` takes 13% of the core thread against 6.5% in 1.1.0, 4 points of that in `RangeCopier`.
+All replicas tick in one task, so this also delays appends. Not tried: ticking the copier only while it has work, spreading the replicas over the tick, and several core threads.
