@@ -101,3 +101,9 @@ So the threshold fell from 45 to 40%, a starved head that its peers find slow ha
 `StarvedNodeTest` covers it in the planners' model. The simulator has no steal time.
 
 Removing the rule for brief disk stalls also removed a side effect: a member that nobody suspects was never swapped at `LATE`. When head and middle were cut off together, their survivor was then swapped out, and the log waited 1 s. That condition is now explicit.
+
+## A head that serves only retries
+
+A model tester resent archived requests after a restore, and two logs changed their heads 11 times in 35 s as not reached by their clients. Followers see only new entries, and the head's report of a backlog
+ended after 10 s without a commit, or 1 s after its last lookup, while the clients' reports count for up to 10 s. A head whose last answers were slow retries now keeps its role for that long, or until a commit.
+The cost: if its clients lose it in just that time, the handover takes up to 10 s. Telling the followers of each answered retry would avoid that, but needs a new message, and was not built.

@@ -49,6 +49,8 @@ public final class AppendPipeline {
   /** The appends that have joined {@code waiting} since the last flush. */
   private int arrivalCount;
 
+  private int slowRetryCount;
+
   public AppendPipeline(AppendServices services, MemberRole role) {
     this.services = services;
     this.role = role;
@@ -231,6 +233,11 @@ public final class AppendPipeline {
     return !heldAccount.isEmpty();
   }
 
+  /** Counts the retries that were answered from a lookup after waiting for at least one tick. */
+  public int getSlowRetryCount() {
+    return slowRetryCount;
+  }
+
   public boolean hasOpenBatch() {
     return sequencer.hasOpenBatch();
   }
@@ -283,6 +290,11 @@ public final class AppendPipeline {
     if (outcome == AppendAdmission.Outcome.FINISHED) {
       timer.recordAdmission(sequencer.getEntries().getEndOffset(), held.arrivalNanos);
       releaseAppend(held);
+      if ((held.ownLookup instanceof AppendLookup.Found
+              || held.ownLookup instanceof AppendLookup.Expired)
+          && services.scheduler().getMonotonicNanos() - held.arrivalNanos >= Ticks.TICK_NANOS) {
+        slowRetryCount++;
+      }
     }
     return outcome;
   }

@@ -28,11 +28,13 @@ public final class ChainMonitor {
    *
    * @param isChainDelayed whether a commit is overdue, which makes clients late under any head
    * @param hasHeldAppends whether the replica is a head with appends that it has not admitted yet
+   * @param slowRetryCount from a head: it rises with each retry that waited for its lookup
    */
   public record Sample(
       boolean isHead,
       boolean isChainDelayed,
       boolean hasHeldAppends,
+      int slowRetryCount,
       long commitOffset,
       long endOffset) {}
 
@@ -174,8 +176,13 @@ public final class ChainMonitor {
     HeadFaultReport next = lateClients.updateFaultReport(nowNanos);
     boolean hasBacklog = backlog.updateBacklog(sample, nowNanos) || trend.isRising();
     if (sample.isHead()) {
+      boolean servesRetries = backlog.servesOnlyRetries(nowNanos);
+      hasNewWork |= servesRetries;
       // It only prevents a decision, and precedes the fault reports of the followers.
-      faultReport = hasBacklog && isBusy() ? HeadFaultReport.OVERLOADED : HeadFaultReport.NONE;
+      faultReport =
+          (hasBacklog && isBusy()) || servesRetries
+              ? HeadFaultReport.OVERLOADED
+              : HeadFaultReport.NONE;
       return;
     }
     if (faultReport != next) {

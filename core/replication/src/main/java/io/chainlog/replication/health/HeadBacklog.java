@@ -25,18 +25,29 @@ final class HeadBacklog {
   private long lastEmptyNanos;
   private long lastBacklogNanos;
   private long stallStartNanos;
+  private int slowRetryCount;
+  private long retryEvidenceEndNanos;
 
   HeadBacklog(ClientQueueMonitor queues, long nowNanos) {
     this.queues = queues;
     this.sampleNanos = nowNanos;
     this.lastEmptyNanos = nowNanos;
     this.stallStartNanos = nowNanos;
+    this.retryEvidenceEndNanos = nowNanos;
     this.lastInputNanos = nowNanos - LIFETIME_NANOS;
     this.lastBacklogNanos = nowNanos - LIFETIME_NANOS;
   }
 
   void recordAppend() {
     hasNewAppend = true;
+  }
+
+  /**
+   * Returns whether slow retries were the head's last answers. Followers see none of those, so they
+   * take it for unreachable until a commit, or until the reports of those clients expire.
+   */
+  boolean servesOnlyRetries(long nowNanos) {
+    return nowNanos - retryEvidenceEndNanos < 0;
   }
 
   /** Returns whether appends have waited in the head, or for its chain, within the last second. */
@@ -59,6 +70,12 @@ final class HeadBacklog {
         || nowNanos - sampleNanos >= SLOW_COMMIT_NANOS) {
       lastBacklogNanos = nowNanos;
     }
+    if (commitOffset != sample.commitOffset()) {
+      retryEvidenceEndNanos = nowNanos;
+    } else if (sample.slowRetryCount() > slowRetryCount) {
+      retryEvidenceEndNanos = nowNanos + LateClients.MAX_EVIDENCE_NANOS;
+    }
+    slowRetryCount = sample.slowRetryCount();
     boolean hasBacklog = nowNanos - lastBacklogNanos < LIFETIME_NANOS;
     if (!hasBacklog || commitOffset != sample.commitOffset()) {
       commitOffset = sample.commitOffset();

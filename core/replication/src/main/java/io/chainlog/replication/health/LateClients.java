@@ -35,6 +35,9 @@ final class LateClients {
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
 
+  /** The longest time for which one report counts. */
+  static final long MAX_EVIDENCE_NANOS = REPORT_LIFETIME_NANOS + MAX_REPORT_INTERVAL_NANOS;
+
   /** A client of protocol 2 reports nothing, but repeats its route query while it is late. */
   private static final int LATE_ROUTE_QUERY_COUNT = 3;
 

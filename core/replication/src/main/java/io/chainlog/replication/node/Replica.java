@@ -294,6 +294,7 @@ final class Replica {
             appends != null,
             isChainDelayed(),
             appends != null && appends.hasHeldAppends(),
+            appends == null ? 0 : appends.getSlowRetryCount(),
             log.getCommitOffset(),
             log.getEndOffset()),
         nowNanos);

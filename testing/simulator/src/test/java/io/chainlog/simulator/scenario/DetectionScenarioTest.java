@@ -9,6 +9,7 @@ import io.chainlog.protocol.Request;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.fault.FalseSuspicions;
+import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.WireClient;
 import java.util.ArrayList;
@@ -401,6 +402,25 @@ class DetectionScenarioTest extends LoadScenario {
     }
 
     assertThat(getChain().epoch()).as("epoch during the backlog").isEqualTo(1);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void keepsHeadThatOnlyAnswersSlowLookupsOfRetries() {
+    startBusyChain();
+    runFor(3_000);
+    nodeA.setDiskLatencyNanos(EventLoop.convertMillis(200));
+    IntConsumer lateClients = createLateClients(1);
+
+    for (int elapsedMs = 0; elapsedMs < 14_000; elapsedMs += 40) {
+      if (elapsedMs % 400 == 0) {
+        sendAppend(nodeA, elapsedMs / 40);
+      }
+      lateClients.accept(elapsedMs);
+      runFor(40);
+    }
+    runFor(12_000);
+
+    assertThat(getChain().epoch()).isEqualTo(1);
   }
 
   private void assertFewRecruitmentsWhileSuspicionFlaps(SimulatedNode suspect) {
