@@ -22,7 +22,7 @@ public final class TrafficPlan {
   private static final double MIN_SAMPLED_FRACTION = 0.02;
 
   /** The clients that all owners together reserve. With routing by key, no two can share one. */
-  private static final double MAX_RESERVED_FRACTION = 1.0 / 3;
+  private static final double MAX_RESERVED_FRACTION = 0.5;
 
   private final Workload workload;
   private final Shard shard;

@@ -136,7 +136,7 @@ class TrafficTest {
             {"cluster": {"logs": 64}, "clients": {"count": 5000, "skew": 0.4, "logs_per_client": 64}}
             """);
 
-    var plan = new TrafficPlan(workload, new Shard(59, 60));
+    var plan = new TrafficPlan(workload, new Shard(55, 60));
 
     double share =
         Arrays.stream(plan.listShardClients())
