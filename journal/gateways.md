@@ -107,6 +107,19 @@ before the freeze, 14 of 30 simulated seeds failed, with 0.5 to 1.1 s or with ap
 The first three were made together, after which 14 of 14 seeds passed. I did not measure them apart.
 Current polls then let both gateways take a slow upload from each other, six times. So the client divides the wait that it reports by four for each resend.
 
+## Moves that cause moves
+
+Three later runs on separate machines found three ways in which the moves themselves did harm. Each change has a scenario that fails without it, and the figures are simulated.
+
+| What the machines showed | Cause | Change | Before; after |
+| --- | --- | --- | --- |
+| Six gateways at 16,700 appends/s each, near their limit of packets, lost one. Waits reached 5 s, and each gateway counted about 10,000 takeovers of 5,000 devices. | Every probe took over 70 ms, so all suspected each other, and each move added resends and handshakes. | The timeout is twice the delay that most peers share, up to 1 s. Reports and rebalances then move nobody. | 642 and 922 resends in 3 s; none |
+| One gateway had lost two cores to its host. Several hundred resends in some seconds without a fault, and it counted 2,100 takeovers against about 300 for the others. | Devices returned to it after every 5 s, and it suspected the healthy ones. | The same rule, and a probation of 5, 20 and 80 s, in which it is the last choice for a spare too. | A wait of 95 ms at its third pause; under 50 |
+| A frozen gateway with 3,000 devices cost 322, 402 and 2,212 ms, with a burst of three to five times the packets. | The guess was TLS handshakes with new spares. But the frozen machine's kernel sent 6,000 packets too: its devices, and those whose spare it was, all got a route at once and sent two polls, one of them because of my fix above. | Waiting devices move at once, idle ones within 0.8 s, and spares with the sweep. No poll goes to a former gateway. | 582 polls from 900 devices in 150 ms; at most 225 |
+
+My first test of the first change paused the gateways in turn, and the change did nothing there: an observer that is paused itself sees too little of the others' delays. That pattern still moves devices.
+Counting only answered probes came too late for the first wave, and counting all silence would never suspect the gateways of a lost site. So silence counts up to 100 ms.
+
 ## Not built
 
 - A gateway reads from a random follower, whatever its site.

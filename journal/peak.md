@@ -40,8 +40,8 @@ single devices 2 s. So the choice is open until that is fixed, and no deployment
 
 ## Open, worst first
 
-1. A frozen gateway: p99 is 65 to 174 ms, but a few appends in each second of the freeze wait up to 2 s. The cause is unknown.
-2. After a frozen head's removal, the backlog takes 250 ms or more, and after a crash about 100. The difference is not traced.
+1. A frozen gateway: p99 is 65 to 174 ms, but a few appends in each second of the freeze wait up to 2 s. [Since fixed](gateways.md#waits-of-1-to-2-s-at-a-frozen-gateway).
+2. After a frozen head's removal, the backlog takes 250 ms or more, and after a crash about 100. [Since traced](gateway-drain.md).
 3. Members were still swapped without a fault in 6 of the 10 runs with the new policy, for syncs of 50 to 70 ms, pauses of 15 ms or a mean sync of 2 to 6 ms. After four changes in one run,
    a frozen head stayed for 457 ms, probably because of the log's backoff.
 4. A tailing reader that has fallen behind stays 0.4 to 2 s behind for ten seconds or more. It does so without a replay too, and not on one machine with 2 ms of delay.
