@@ -38,6 +38,9 @@ final class Uplink {
    */
   private static final long MAX_ANSWER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** A write with this many has amortized its packets, and waits only for the least interval. */
+  private static final int EFFICIENT_APPEND_COUNT = 8;
+
   private static final int FLUSH_THRESHOLD_BYTES = 64 << 10;
 
   /** A recent delay loses this fraction in each tick, and so halves in 1.8 s. */
@@ -207,10 +210,11 @@ final class Uplink {
 
   /** Writes unless more appends may be coalesced, and returns whether nothing is buffered. */
   boolean flushIfDue(long nowNanos) {
-    long delayNanos =
-        flushNanos
-            + Math.clamp(answerNanos / 2, MIN_FLUSH_INTERVAL_NANOS, MAX_FLUSH_INTERVAL_NANOS)
-            - nowNanos;
+    long intervalNanos =
+        bufferedAppendCount >= EFFICIENT_APPEND_COUNT
+            ? MIN_FLUSH_INTERVAL_NANOS
+            : Math.clamp(answerNanos / 2, MIN_FLUSH_INTERVAL_NANOS, MAX_FLUSH_INTERVAL_NANOS);
+    long delayNanos = flushNanos + intervalNanos - nowNanos;
     if (isReady
         && !isFlushDue
         && unansweredAppendCount > bufferedAppendCount

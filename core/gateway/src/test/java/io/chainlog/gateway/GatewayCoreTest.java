@@ -93,6 +93,12 @@ class GatewayCoreTest {
     assertThat(link.appends).hasSize(1);
     cluster.runFor(1);
     assertThat(link.appends).hasSize(2);
+
+    for (int index = 0; index < 8; index++) {
+      submitAppend(device, "dense" + index, 0, 10);
+    }
+    cluster.runFor(2);
+    assertThat(link.appends).hasSize(10);
   }
 
   @Test
