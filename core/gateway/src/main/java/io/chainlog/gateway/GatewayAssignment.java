@@ -8,8 +8,8 @@ import io.chainlog.protocol.LogRoute;
  *
  * <pre>
  * bit 62     set: {@link LogRoute#MIN_GATEWAY_EPOCH}
- * 40 to 61   move count
- * 28 to 39   seed
+ * 42 to 61   move count
+ * 28 to 41   seed
  * 14 to 27   primary
  *  0 to 13   spare
  * </pre>
@@ -20,13 +20,13 @@ import io.chainlog.protocol.LogRoute;
  */
 record GatewayAssignment(int moveCount, int seed, int primary, int spare) {
   static final int NO_GATEWAY = 0;
-  static final int SEED_COUNT = 1 << 12;
+  static final int SEED_COUNT = 1 << 14;
   static final int NUMBER_COUNT = 1 << 14;
-  static final int MAX_MOVE_COUNT = (1 << 22) - 1;
+  static final int MAX_MOVE_COUNT = (1 << 20) - 1;
 
   static GatewayAssignment decodeEpoch(long epoch) {
     return new GatewayAssignment(
-        (int) (epoch >> 40) & MAX_MOVE_COUNT,
+        (int) (epoch >> 42) & MAX_MOVE_COUNT,
         (int) (epoch >> 28) & (SEED_COUNT - 1),
         (int) (epoch >> 14) & (NUMBER_COUNT - 1),
         (int) epoch & (NUMBER_COUNT - 1));
@@ -34,7 +34,7 @@ record GatewayAssignment(int moveCount, int seed, int primary, int spare) {
 
   long encodeEpoch() {
     return LogRoute.MIN_GATEWAY_EPOCH
-        | (long) moveCount << 40
+        | (long) moveCount << 42
         | (long) seed << 28
         | (long) primary << 14
         | spare;

@@ -201,7 +201,7 @@ public final class GatewayCore {
         device,
         report,
         /* isLogHealthy= */ log != null
-            && !peers.isCongested()
+            && !peers.explainsWait(TimeUnit.MILLISECONDS.toNanos(report.waitedMs()))
             && log.isHealthy(HEALTHY_WAIT_NANOS, nowNanos));
   }
 

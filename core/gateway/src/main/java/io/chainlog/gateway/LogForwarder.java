@@ -24,7 +24,7 @@ final class LogForwarder {
   private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
-  private static final long MAX_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Longer than the pauses that a chain tolerates without replacing its head. */
@@ -264,7 +264,9 @@ final class LogForwarder {
       return;
     }
     Uplink link = head.getAppendLink();
-    link.sendProbe(nowNanos);
+    if (nowNanos - link.getResponseNanos() >= getLateNanos(head)) {
+      link.sendProbe(nowNanos);
+    }
     if (link.isUsable() && link.getSilenceNanos() < LATE_NANOS) {
       unreachableNanos = 0;
       reportedNanos = 0;

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ final class PeerGateways {
 
   /** After this silence of one peer all are probed, so the common delay is known in time. */
   private static final long COMPARISON_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Among many peers, one of those probes is late again, and would start the next round. */
+  private static final long COMPARISON_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
    * Peers that have not answered yet may all have failed, as with a site, so they count this much.
@@ -107,10 +111,12 @@ final class PeerGateways {
   private @Nullable Peer localPeer;
   private boolean isStopping;
   private long suspicionNanos = SUSPICION_NANOS;
+  private long nextComparisonNanos;
 
   PeerGateways(GatewayContext context, Runnable failureListener) {
     this.context = context;
     this.failureListener = failureListener;
+    this.nextComparisonNanos = context.getNowNanos();
   }
 
   /** Returns this gateway, or null while it is not registered. */
@@ -132,6 +138,11 @@ final class PeerGateways {
    */
   boolean isCongested() {
     return suspicionNanos > SUSPICION_NANOS;
+  }
+
+  /** Returns whether a device's wait is no more than congested gateways explain. */
+  boolean explainsWait(long waitedNanos) {
+    return isCongested() && waitedNanos < 10 * suspicionNanos;
   }
 
   /**
@@ -219,10 +230,9 @@ final class PeerGateways {
                 && silenceNanos < COMPARISON_NANOS + GatewayContext.TICK_NANOS;
       }
     }
-    for (Peer peer : peers) {
-      if (needsComparison && peer.link != null && !isCongested()) {
-        peer.link.sendProbe(nowNanos);
-      }
+    if (needsComparison && nowNanos - nextComparisonNanos >= 0) {
+      nextComparisonNanos = nowNanos + COMPARISON_INTERVAL_NANOS;
+      streamLinks().forEach(link -> link.sendProbe(nowNanos));
     }
     suspicionNanos =
         Math.clamp(2 * computeCommonDelayNanos(), SUSPICION_NANOS, MAX_SUSPICION_NANOS);
@@ -232,9 +242,7 @@ final class PeerGateways {
   /** Returns the lower median of the peers' recent delays without the longest, or 0. */
   private long computeCommonDelayNanos() {
     long[] delays =
-        peers.stream()
-            .map(peer -> peer.link)
-            .filter(Objects::nonNull)
+        streamLinks()
             .mapToLong(
                 link ->
                     Math.max(
@@ -243,6 +251,10 @@ final class PeerGateways {
             .sorted()
             .toArray();
     return delays.length < 2 ? 0 : delays[(delays.length - 2) / 2];
+  }
+
+  private Stream<Uplink> streamLinks() {
+    return peers.stream().map(peer -> peer.link).filter(Objects::nonNull);
   }
 
   private void updateAvailability() {

@@ -31,7 +31,7 @@ final class Uplink {
    */
   private static final long MIN_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_FLUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /**
    * A longer time to an answer belongs to a fault, which must not slow the reaction to the next.
@@ -84,6 +84,7 @@ final class Uplink {
   private long silenceNanos;
   private long minRoundTripNanos;
   private long recentDelayNanos;
+  private long responseNanos;
 
   private boolean isDirty;
   private boolean isFlushDue;
@@ -137,6 +138,11 @@ final class Uplink {
   /** Returns for how long a probe or handshake has been unanswered, beyond two round trips. */
   long getSilenceNanos() {
     return Math.max(0, silenceNanos - 2 * minRoundTripNanos);
+  }
+
+  /** Returns the time of the last response of any kind. */
+  long getResponseNanos() {
+    return responseNanos;
   }
 
   /** Returns the longest recent silence that ended with a response. */
@@ -333,6 +339,7 @@ final class Uplink {
         recentDelayNanos = Math.max(recentDelayNanos, getSilenceNanos());
       }
       silenceNanos = 0;
+      responseNanos = context.getNowNanos();
       if (response.correlationId() != 0) {
         Consumer<Response> handler = handlers.get(response.correlationId());
         if (handler != null) {

@@ -102,6 +102,19 @@ class GatewayCoreTest {
   }
 
   @Test
+  void sendsNoProbesForTheUsualTimeToAnAnswer() {
+    ScriptedCluster.ScriptedLink link = cluster.getHeadLink(0);
+    for (int round = 0; round < 40; round++) {
+      link.probeCount = round == 30 ? 0 : link.probeCount;
+      submitAppend(device, "client", 0, 10);
+      cluster.runFor(80);
+      link.acknowledgeAppends();
+    }
+
+    assertThat(link.probeCount).as("idle probes in 800 ms").isBetween(1, 2);
+  }
+
+  @Test
   void servesALogWhileAnotherOfTheSameHeadHasNoCredit() {
     for (int index = 0; index < 1000; index++) {
       submitAppend(device, "client" + index, 0, 1024);

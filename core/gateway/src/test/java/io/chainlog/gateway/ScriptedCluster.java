@@ -123,6 +123,7 @@ final class ScriptedCluster {
     final List<Request.Append> appends = new ArrayList<>();
 
     int maxStreamIndex;
+    int probeCount;
     boolean isClosed;
 
     private final List<Request> buffered = new ArrayList<>();
@@ -135,6 +136,7 @@ final class ScriptedCluster {
     @Override
     public void sendRequest(Request request) {
       buffered.add(request);
+      probeCount += request instanceof Request.GetCredit ? 1 : 0;
     }
 
     @Override

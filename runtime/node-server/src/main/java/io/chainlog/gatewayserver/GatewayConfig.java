@@ -45,8 +45,7 @@ public record GatewayConfig(
    * needs more processors than they do.
    */
   public static int getDefaultClientThreadCount() {
-    int processorCount = Runtime.getRuntime().availableProcessors();
-    return processorCount < 4 ? 1 : Math.clamp(processorCount / 4, 2, 8);
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
   }
 
   int computeHandshakeThreadCount() {

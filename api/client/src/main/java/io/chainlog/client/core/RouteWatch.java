@@ -59,6 +59,12 @@ final class RouteWatch {
   private boolean hasLostHead;
 
   private long headLossNanos;
+  private @Nullable EndpointSession reportedSession;
+  private long reportNanos;
+
+  /** When the wait of the last report began. */
+  private long reportedStartNanos;
+
   private boolean isWidened;
   private long lastWideningNanos;
   private @Nullable RoutePoll outsidePoll;
@@ -173,7 +179,11 @@ final class RouteWatch {
       return false;
     }
     EndpointSession follower = findWatchingFollower();
-    if (follower != null) {
+    long nowNanos = context.getNowNanos();
+    if (follower != null && !isCoveredByLastReport(head, waitedNanos, nowNanos)) {
+      reportedStartNanos = nowNanos - waitedNanos;
+      reportedSession = head;
+      reportNanos = nowNanos;
       follower.sendRequest(
           new Request.ReportLateAppend(
               follower.allocateCorrelationId(),
@@ -184,6 +194,14 @@ final class RouteWatch {
               rejectionMargin < 0));
     }
     return follower != null;
+  }
+
+  /** Behind a gateway all logs of the topic are late together, and the oldest wait suffices. */
+  private boolean isCoveredByLastReport(EndpointSession head, long waitedNanos, long nowNanos) {
+    return log.isGatewayRoute()
+        && head.equals(reportedSession)
+        && nowNanos - reportNanos < MIN_LATE_NANOS / 2
+        && nowNanos - waitedNanos - reportedStartNanos >= 0;
   }
 
   /**
