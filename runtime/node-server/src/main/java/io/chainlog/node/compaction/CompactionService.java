@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +34,10 @@ import org.slf4j.LoggerFactory;
 public final class CompactionService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CompactionService.class);
   private static final Duration INTERVAL = Duration.ofSeconds(3);
-  private static final int MAX_BACKOFF_DOUBLINGS = 9;
+  private static final int MAX_BACKOFF_DOUBLINGS = 3;
+
+  /** The pages of a failed snapshot take space until one succeeds. */
+  private static final int MAX_DOUBLINGS_AFTER_APPENDS = 9;
 
   /** A log of a compacted topic. */
   public record HeadedLog(TopicDescriptor topic, int index) {
@@ -42,7 +46,7 @@ public final class CompactionService implements AutoCloseable {
     }
   }
 
-  /** A failed snapshot takes space until one succeeds, so attempts become rarer. */
+  /** An unavailable log must not delay the others by a timeout in every round. */
   private record Backoff(int failureCount, long retryRound) {}
 
   private final Supplier<ChainlogClient> clientSupplier;
@@ -116,15 +120,19 @@ public final class CompactionService implements AutoCloseable {
     if (logs.isEmpty()) {
       return;
     }
-    var compactor = new LogCompactor(new BlockingClient(clientSupplier), resources);
+    var hasAppended = new AtomicBoolean();
+    var compactor = new LogCompactor(new BlockingClient(clientSupplier, hasAppended), resources);
     AdminResponse.Revision base = compactor.fetchRevision();
     for (HeadedLog log : logs) {
       Backoff backoff = backoffsByLogId.getOrDefault(log.getLogId(), new Backoff(0, 0));
       if (round >= backoff.retryRound() && !thread.isInterrupted()) {
+        hasAppended.set(false);
         if (tryStep(compactor, log, base)) {
           backoffsByLogId.remove(log.getLogId());
         } else {
-          long delay = 1L << Math.min(backoff.failureCount(), MAX_BACKOFF_DOUBLINGS);
+          int maxDoublings =
+              hasAppended.get() ? MAX_DOUBLINGS_AFTER_APPENDS : MAX_BACKOFF_DOUBLINGS;
+          long delay = 1L << Math.min(backoff.failureCount(), maxDoublings);
           backoffsByLogId.put(
               log.getLogId(), new Backoff(backoff.failureCount() + 1, round + delay));
         }
@@ -150,7 +158,8 @@ public final class CompactionService implements AutoCloseable {
   }
 
   /** The node replaces its client when its credential changes, also during a compaction. */
-  private record BlockingClient(Supplier<ChainlogClient> supplier) implements CompactionClient {
+  private record BlockingClient(Supplier<ChainlogClient> supplier, AtomicBoolean hasAppended)
+      implements CompactionClient {
     @Override
     public CompletableFuture<ReadResult> read(LogName log, long fromOffset, int maxEntries) {
       return supplier.get().read(log, fromOffset, maxEntries);
@@ -173,6 +182,7 @@ public final class CompactionService implements AutoCloseable {
 
     @Override
     public CompletableFuture<Long> appendGroup(LogName log, byte[] entries) {
+      hasAppended.set(true);
       return supplier.get().appendGroup(log, Request.NO_REQUEST_ID, entries);
     }
 
