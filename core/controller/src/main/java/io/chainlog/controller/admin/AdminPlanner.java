@@ -118,8 +118,10 @@ public final class AdminPlanner {
       case AdminRequest.ReportArchivedOffset report -> planArchiverRequest(report);
       case AdminRequest.ReportArchiveFailure report -> planArchiverRequest(report);
       case AdminRequest.AcceptDataLoss accept ->
-          DataLossAcceptance.acceptDataLoss(
-              accept, viewVerifiedLog(accept.topic(), accept.log()), placement);
+          CompactionOperations.addLossEffect(
+              accept.topic(),
+              DataLossAcceptance.acceptDataLoss(
+                  accept, viewVerifiedLog(accept.topic(), accept.log()), placement));
       case AdminRequest.ResumeLog resume ->
           new DirectoryPreviews(state, resume, observer.viewNodes(nowMs))
               .guardOutcome(

@@ -85,6 +85,20 @@ final class CompactionOperations {
             Long.MAX_VALUE));
   }
 
+  /** A lost entry of a snapshot topic is a page, so the count in a preview understates the loss. */
+  static AdminOutcome addLossEffect(String topic, AdminOutcome outcome) {
+    return TopicNames.isSnapshotTopic(topic)
+        ? mergeOutcomes(
+            outcome,
+            AdminOutcome.createResult(
+                /* preview= */ true,
+                List.of(),
+                List.of(
+                    "Each lost entry holds the latest values of many keys of topic %s. Those keys then have no value, and later readers are not told."
+                        .formatted(TopicNames.removeSnapshotSuffix(topic)))))
+        : outcome;
+  }
+
   /** Of the effects on the snapshot topic, the first one says all that differs. */
   static AdminOutcome mergeOutcomes(AdminOutcome outcome, AdminOutcome snapshotOutcome) {
     var result = (AdminResponse.Result) outcome.response();
