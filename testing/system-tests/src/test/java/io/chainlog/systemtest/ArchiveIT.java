@@ -56,6 +56,13 @@ final class ArchiveIT {
     cli.runCommand("append --log 1", createInput(50)).assertSuccess();
     cli.runCommand("append --key parcel-7", "scanned\n").assertSuccess();
     JsonNode scanned = cli.runCommand("read --key parcel-7 --json").parseJson();
+    Instant time = Instant.ofEpochMilli(scanned.get("timestamp").asLong());
+    assertThat(cli.runCommand("read --since " + time).getLines()).containsExactly("scanned");
+    assertThat(cli.runCommand("read --since 1h --count 120").getLines()).hasSize(120);
+    List<JsonNode> earlier = cli.runCommand("read --json --until " + time).parseJsonLines();
+    assertThat(earlier).hasSize(150);
+    assertThat(earlier).filteredOn(entry -> entry.get("log").asInt() == 1).hasSize(50);
+    cli.runCommand("read --since 1h --follow").assertFailure("give --log or --key");
     cli.runCommand("topic create checkpoints --logs 2").assertSuccess();
     cli.runCommand("checkpoint set billing --log 0 --offset 42").assertSuccess();
     waitUntilArchived(cli);
@@ -78,7 +85,6 @@ final class ArchiveIT {
     cli.runCommand("cluster stop --dir cluster").assertSuccess();
 
     String read = "read --archive " + url;
-    Instant time = Instant.ofEpochMilli(scanned.get("timestamp").asLong());
     assertThat(cli.runCommand(read).getLines()).hasSize(151);
     assertThat(cli.runCommand(read + " --key parcel-7").getLines()).containsExactly("scanned");
     assertThat(cli.runCommand(read + " --since " + time).getLines()).containsExactly("scanned");

@@ -57,7 +57,7 @@ final class ArchivePrinter implements ArchiveScanner.Visitor {
     if (jsonPrinter == null) {
       output.writeLine(entry.getPayloadBuffer());
     } else {
-      jsonPrinter.printEntry(entry, json -> json.writeNumberProperty("log", location.logIndex()));
+      jsonPrinter.printEntry(entry, location.logIndex());
     }
     return ++printedCount < maxCount;
   }

@@ -19,6 +19,10 @@ final class EntryPrinter {
     printEntry(entry, _ -> {});
   }
 
+  void printEntry(LogEntry entry, int logIndex) {
+    printEntry(entry, json -> json.writeNumberProperty("log", logIndex));
+  }
+
   void printEntry(LogEntry entry, Consumer<JsonGenerator> leadingProperties) {
     writer.writeObject(
         json -> {

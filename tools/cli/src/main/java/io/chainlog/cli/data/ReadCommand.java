@@ -31,6 +31,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -38,7 +39,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code chainlog read}. */
-@Command(description = "Print the payloads of a log, one a line.", sortOptions = false)
+@Command(description = "Print the payloads of a log, one a line. With --since or --until alone, print all logs.", sortOptions = false)
 public final class ReadCommand implements Callable<Integer> {
   static final class Start {
     @Option(
@@ -72,6 +73,10 @@ public final class ReadCommand implements Callable<Integer> {
         paramLabel = "NAME",
         description = "Start at this checkpoint. Only 'checkpoint set' advances it.")
     @Nullable String checkpointName;
+
+    boolean isDefault() {
+      return Stream.of(offset, position, time, lastCount, checkpointName).allMatch(Objects::isNull);
+    }
   }
 
   @Mixin KeyedLogOptions logOptions = new KeyedLogOptions();
@@ -112,9 +117,31 @@ public final class ReadCommand implements Callable<Integer> {
     } else if (archive.hasSelection()) {
       throw new UsageException("--topic-id and --history need --archive");
     }
-    logOptions.checkSelection();
+    if (!selectsAllLogs()) {
+      logOptions.checkSelection();
+    }
     ChainlogClient client = connection.connectClient();
-    LogName log = logOptions.resolveLog(client);
+    if (selectsAllLogs()) {
+      int logCount = awaitResult(client.getTopicLayout(logOptions.getTopic())).logCount();
+      for (int index = 0; index < logCount && printedCount < maxCount; index++) {
+        readLog(client, new LogName(logOptions.getTopic(), index));
+      }
+    } else {
+      readLog(client, logOptions.resolveLog(client));
+    }
+    return 0;
+  }
+
+  /** Only a time is a position in every log, and a follower would never leave the first one. */
+  private boolean selectsAllLogs() {
+    return logOptions.getIndex() == null
+        && logOptions.getKey() == null
+        && !follows
+        && (start.time != null || (endTime != null && start.isDefault()));
+  }
+
+  private void readLog(ChainlogClient client, LogName log)
+      throws InterruptedException, ExecutionException {
     // Before the range, so that a checkpoint that advances meanwhile stays inside it.
     Optional<ReadPosition> storedPosition = loadPosition(client, log);
     LogRange range = awaitResult(client.getOffsetRange(log));
@@ -125,21 +152,20 @@ public final class ReadCommand implements Callable<Integer> {
             range,
             storedPosition.map(ReadPosition::offset).orElse(range.startOffset()));
     if (maxCount == 0) {
-      return 0;
+      return;
     }
     Duration timeout = connection.getTimeout();
     if (storedPosition.isEmpty() && start.offset == null && start.time == null) {
       long entryCount = Objects.requireNonNullElse(start.lastCount, Long.MAX_VALUE);
-      printEntries(
+      printEntries(log,
           visitor ->
               LogScanner.scanLastEntries(client, log, entryCount, follows, timeout, visitor));
     } else {
       ReadPosition from = storedPosition.orElse(ReadPosition.ofOffset(fromOffset));
       long endOffset = follows ? Long.MAX_VALUE : range.latestOffset();
-      printEntries(
+      printEntries(log,
           visitor -> LogScanner.scanEntries(client, log, from, endOffset, timeout, visitor));
     }
-    return 0;
   }
 
   private void readArchive(String url) {
@@ -163,13 +189,11 @@ public final class ReadCommand implements Callable<Integer> {
         .printTopic(ObjectStores.openStore(url), logOptions, archive, range);
   }
 
-  private void printEntries(Function<Predicate<LogEntry>, CompletableFuture<Boolean>> scan)
+  private void printEntries(LogName log, Function<Predicate<LogEntry>, CompletableFuture<Boolean>> scan)
       throws InterruptedException, ExecutionException {
     var output = new StandardOutput();
-    Consumer<LogEntry> printer =
-        format.isJson()
-            ? new EntryPrinter(output)::printEntry
-            : entry -> output.writeLine(entry.getPayloadBuffer());
+    Consumer<LogEntry> printer = createPrinter(output, log);
+    hasReachedStartTime = false;
     var filter = new KeyFilter(logOptions.getKey());
     long endTimeMs = endTime == null ? Long.MAX_VALUE : endTime.toEpochMilli();
     Predicate<LogEntry> visitor =
@@ -188,6 +212,14 @@ public final class ReadCommand implements Callable<Integer> {
         };
     Streams.flushUntilComplete(output, scan.apply(visitor));
     filter.printKeylessNotice();
+  }
+
+  private Consumer<LogEntry> createPrinter(StandardOutput output, LogName log) {
+    if (!format.isJson()) {
+      return entry -> output.writeLine(entry.getPayloadBuffer());
+    }
+    var printer = new EntryPrinter(output);
+    return selectsAllLogs() ? entry -> printer.printEntry(entry, log.index()) : printer::printEntry;
   }
 
   private Optional<ReadPosition> loadPosition(ChainlogClient client, LogName log) {
