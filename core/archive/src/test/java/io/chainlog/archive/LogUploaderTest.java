@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.chainlog.archive.format.ObjectName;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.archive.store.ObjectStoreException;
 import io.chainlog.archive.upload.UploadJob;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.admin.AdminRequest;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,43 @@ class LogUploaderTest extends ArchiveFixture {
 
     log.uploadAll(store);
     assertArchiveEquals(log);
+  }
+
+  @Test
+  void uploadsInOrderOnAnotherThread() {
+    var reportThreads = new ArrayList<Thread>();
+    log.uploadAll(store);
+    log.appendBatches(400);
+    log.uploadExecutor = Thread::startVirtualThread;
+    log.requestObserver =
+        request -> {
+          if (request instanceof AdminRequest.ReportArchivedOffset report) {
+            reportThreads.add(Thread.currentThread());
+            assertThat(listNames(1).getLast().firstOffset()).isLessThan(report.offset());
+          }
+        };
+    log.runJob(store, log.createJob());
+
+    assertThat(log.archivedOffset).isEqualTo(1200);
+    assertThat(reportThreads).hasSameSizeAs(listNames(1)).anyMatch(Thread::isVirtual);
+    assertArchiveEquals(log);
+  }
+
+  @Test
+  void uploadsNothingAfterAFailureOnAnotherThread() {
+    log.uploadAll(store);
+    log.appendBatches(400);
+    log.uploadExecutor = Thread::startVirtualThread;
+    log.requestObserver =
+        request -> {
+          if (request instanceof AdminRequest.ReportArchivedOffset) {
+            throw new ObjectStoreException("injected failure", null);
+          }
+        };
+
+    assertThatThrownBy(() -> log.uploadAll(store)).hasMessage("injected failure");
+    assertThat(log.failure).isEqualTo("injected failure");
+    assertThat(listNames(1)).hasSize(1);
   }
 
   @Test

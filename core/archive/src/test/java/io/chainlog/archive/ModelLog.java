@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -52,6 +53,7 @@ final class ModelLog implements ClusterConnection {
   String failure = "";
   List<OffsetRange> lostRanges = List.of();
   int objectBytes = 20_000;
+  Executor uploadExecutor = Runnable::run;
   long producerTimestampMs = EntryExtension.NO_TIMESTAMP;
 
   /** Runs before each answer of the controllers. */
@@ -139,7 +141,7 @@ final class ModelLog implements ClusterConnection {
   }
 
   void runJob(ObjectStore store, UploadJob job) {
-    new LogUploader(this, store, job, objectBytes).uploadLog();
+    new LogUploader(this, store, job, objectBytes, uploadExecutor).uploadLog();
   }
 
   void uploadAll(ObjectStore store) {

@@ -26,6 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,10 +41,10 @@ public final class Archiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(Archiver.class);
   private static final long MAX_POLL_INTERVAL_MS = 1000;
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final int MAX_WORKER_COUNT = 16;
+  private static final int MAX_OBJECT_COUNT = 16;
 
   /** An object, the subscription's buffers and a range that is read back. */
-  private static final long HEAP_BYTES_PER_WORKER = LogUploader.DEFAULT_OBJECT_BYTES + (16 << 20);
+  private static final long HEAP_BYTES_PER_OBJECT = LogUploader.DEFAULT_OBJECT_BYTES + (16 << 20);
 
   private final ClientOptions options;
   private final UploadSchedule schedule;
@@ -75,11 +78,14 @@ public final class Archiver {
   public void runArchiver(Runnable startListener) throws InterruptedException {
     ClientRuntime runtime = ClientRuntime.start(options);
     var cluster = new ClientClusterConnection(runtime.createClient("archiver"));
-    int workerCount =
-        Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WORKER, 1, MAX_WORKER_COUNT);
+    int objectCount =
+        Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_OBJECT, 1, MAX_OBJECT_COUNT);
+    int overlapCount = objectCount / 4;
+    int workerCount = objectCount - overlapCount;
+    Executor uploadExecutor = overlapCount == 0 ? Runnable::run : createUploadExecutor(overlapCount);
     for (int index = 0; index < workerCount; index++) {
       var connection = new ClientClusterConnection(runtime.createClient("archiver"));
-      Thread.ofPlatform().name("upload-" + index).daemon().start(() -> runWorker(connection));
+      Thread.ofPlatform().name("upload-" + index).daemon().start(() -> runWorker(connection, uploadExecutor));
     }
     loadCompression();
     pollStatus(cluster);
@@ -89,6 +95,18 @@ public final class Archiver {
       Thread.sleep(pollIntervalMs);
       pollStatus(cluster);
     }
+  }
+
+  /** Each of its threads holds a further object. While all are busy, a worker uploads itself. */
+  private static Executor createUploadExecutor(int threadCount) {
+    return new ThreadPoolExecutor(
+        threadCount,
+        threadCount,
+        0,
+        TimeUnit.SECONDS,
+        new SynchronousQueue<>(),
+        Thread.ofPlatform().name("upload-overlap-", 0).daemon().factory(),
+        new ThreadPoolExecutor.CallerRunsPolicy());
   }
 
   /** Otherwise only the first upload would show the failure. */
@@ -147,7 +165,7 @@ public final class Archiver {
   }
 
   /** A job has no state that outlives it, so the worker can continue after any exception. */
-  private void runWorker(ClusterConnection cluster) {
+  private void runWorker(ClusterConnection cluster, Executor uploadExecutor) {
     try {
       while (true) {
         UploadJob job = takeJob();
@@ -155,7 +173,7 @@ public final class Archiver {
         try {
           ObjectStore store =
               stores.computeIfAbsent(job.topic().archive().url(), ObjectStores::openStore);
-          new LogUploader(cluster, store, job, LogUploader.DEFAULT_OBJECT_BYTES).uploadLog();
+          new LogUploader(cluster, store, job, LogUploader.DEFAULT_OBJECT_BYTES, uploadExecutor).uploadLog();
           schedule.recordSuccess(job);
           logRecovery(subject);
           finishJob(job, 0);

@@ -13,10 +13,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +35,7 @@ public final class ArchiveObject {
   private static final int TRAILER_BYTES = Digests.BYTE_COUNT + 3 * Integer.BYTES;
   private static final int MAX_FOOTER_BYTES = 16 << 20;
 
-  /** One request reads adjacent sections up to this raw size. */
+  /** One request reads adjacent sections up to this size. */
   private static final int MAX_RUN_BYTES = 2 << 20;
 
   private final ObjectStore store;
@@ -171,7 +174,11 @@ public final class ArchiveObject {
 
   /** Reads every section, and checks the batches' checksums and offsets. */
   public void verifySections() {
-    splitBlocks(footer.blocks()).forEach(this::readBlocks);
+    for (List<EntryBlock> run :
+        splitIntoRuns(footer.blocks(), EntryBlock::section, ObjectSection::storedBytes)) {
+      Iterator<byte[]> contents = streamSections(run.stream().map(EntryBlock::section).toList()).iterator();
+      run.forEach(block -> parseBlock(block, contents.next()));
+    }
     splitIntoRuns(footer.listIndexSections(), Function.identity()).forEach(this::readSections);
   }
 
@@ -215,23 +222,34 @@ public final class ArchiveObject {
 
   private static <T> List<List<T>> splitIntoRuns(
       List<T> elements, Function<T, ObjectSection> sectionGetter) {
+    return splitIntoRuns(elements, sectionGetter, ObjectSection::rawBytes);
+  }
+
+  /** {@code sizeGetter} returns the bytes of a section that the reader of a run holds at once. */
+  private static <T> List<List<T>> splitIntoRuns(
+      List<T> elements, Function<T, ObjectSection> sectionGetter, ToIntFunction<ObjectSection> sizeGetter) {
     var runs = new ArrayList<List<T>>();
     long endPosition = -1;
-    long rawBytes = 0;
+    long runBytes = 0;
     for (T element : elements) {
       ObjectSection section = sectionGetter.apply(element);
-      if (section.position() != endPosition || rawBytes >= MAX_RUN_BYTES) {
+      if (section.position() != endPosition || runBytes >= MAX_RUN_BYTES) {
         runs.add(new ArrayList<>());
-        rawBytes = 0;
+        runBytes = 0;
       }
       runs.getLast().add(element);
       endPosition = section.getEndPosition();
-      rawBytes += section.rawBytes();
+      runBytes += sizeGetter.applyAsInt(section);
     }
     return runs;
   }
 
   private List<byte[]> readSections(List<ObjectSection> run) {
+    return streamSections(run).toList();
+  }
+
+  /** Decompresses each section only when it is consumed. */
+  private Stream<byte[]> streamSections(List<ObjectSection> run) {
     long position = run.getFirst().position();
     int byteCount = Math.toIntExact(run.getLast().getEndPosition() - position);
     byte[] bytes =
@@ -240,8 +258,7 @@ public final class ArchiveObject {
             : checkLength(
                 store, name, store.readRange(name.formatKey(), position, byteCount), byteCount);
     return run.stream()
-        .map(section -> decompressSection(section, bytes, (int) (section.position() - position)))
-        .toList();
+        .map(section -> decompressSection(section, bytes, (int) (section.position() - position)));
   }
 
   private byte[] decompressSection(ObjectSection section, byte[] bytes, int index) {

@@ -25,6 +25,7 @@ public final class ObjectBuilder {
   private final FieldWriter openBlock = new FieldWriter();
   private final ObjectIndexer indexer = new ObjectIndexer();
   private byte[] compressed = new byte[0];
+  private String digest = Digests.NONE;
   private long storedBytes;
   private long endOffset;
   private long lastTimestampMs;
@@ -115,9 +116,15 @@ public final class ObjectBuilder {
                 keyPages,
                 requestIdPages)
             .encodeFooter();
+    digest = Digests.computeDigest(footer, 0, footer.length);
     parts.add(footer);
     parts.add(ArchiveObject.encodeTrailer(footer));
     return parts;
+  }
+
+  /** Follows {@link #finishObject}. */
+  public ChainEnd getEnd() {
+    return new ChainEnd(endOffset, digest, lastTimestampMs, indexer.maxProducerTimestampMs);
   }
 
   private void closeBlock() {

@@ -23,6 +23,7 @@ import io.chainlog.cluster.admin.ArchivedLogStatus;
 import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.protocol.ErrorCode;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,11 +47,14 @@ public final class LogUploader {
   /** A log with a large backlog then lets the others have a turn. */
   private static final int MAX_OBJECTS_PER_JOB = 64;
 
+  private record BuiltObject(String key, List<byte[]> parts, ChainEnd end) {}
+
   private final ClusterConnection cluster;
   private final ObjectStore store;
   private final UploadJob job;
   private final ArchivedLogStatus status;
   private final int objectBytes;
+  private final Executor uploadExecutor;
 
   /** The highest archived offset that the controllers are known to have. */
   private long reportedOffset;
@@ -58,12 +62,19 @@ public final class LogUploader {
   /** Where this job ends. */
   private long targetOffset;
 
-  public LogUploader(ClusterConnection cluster, ObjectStore store, UploadJob job, int objectBytes) {
+  /** While {@code uploadExecutor} uploads an object, the calling thread builds the next one. */
+  public LogUploader(
+      ClusterConnection cluster,
+      ObjectStore store,
+      UploadJob job,
+      int objectBytes,
+      Executor uploadExecutor) {
     this.cluster = cluster;
     this.store = store;
     this.job = job;
     this.status = job.log();
     this.objectBytes = objectBytes;
+    this.uploadExecutor = uploadExecutor;
     this.reportedOffset = status.archivedOffset();
   }
 
@@ -103,17 +114,17 @@ public final class LogUploader {
     ArchivedLog archive = openHistory();
     ChainEnd end = adoptObjects(archive);
     targetOffset = findTargetOffset();
-    try (var stream = new BatchStream(cluster, new LogName(job.topic().name(), status.log()))) {
-      for (int count = 0; count < MAX_OBJECTS_PER_JOB && end.offset() < targetOffset; count++) {
-        if (!uploadObject(stream, end)) {
-          // Another archiver is working on this log, or else the next job adopts the object.
-          return;
-        }
-        end = verifyObject(store, archive.getSuccessor(end)).getEnd();
-        reportEnd(end);
-        if (IdSummarizer.isDue(end)) {
-          summarizeIds(archive, end);
-        }
+    try (var stream = new BatchStream(cluster, new LogName(job.topic().name(), status.log()));
+        var uploads = new UploadSequence()) {
+      for (int count = 0;
+          count < MAX_OBJECTS_PER_JOB && end.offset() < targetOffset && !uploads.hasStopped();
+          count++) {
+        ChainEnd previous = end;
+        BuiltObject object = buildObject(stream, previous);
+        end = object.end();
+        uploads.startUpload(
+            () -> uploadObject(archive, previous, object),
+            end.offset() < targetOffset ? uploadExecutor : Runnable::run);
       }
     }
   }
@@ -208,16 +219,29 @@ public final class LogUploader {
     return lastEnd;
   }
 
-  /** Returns false if another object follows {@code previous} already. */
-  private boolean uploadObject(BatchStream stream, ChainEnd previous) {
+  private BuiltObject buildObject(BatchStream stream, ChainEnd previous) {
     var builder = new ObjectBuilder(job.getLocation(), status.historyId(), previous);
     do {
       stream.transferNext(builder);
     } while (builder.getEndOffset() < targetOffset
         && (builder.getEndOffset() == previous.offset() || !builder.isFull(objectBytes)));
     List<byte[]> parts = builder.finishObject(findTrimOffset(builder.getEndOffset()));
+    return new BuiltObject(builder.getName().formatKey(), parts, builder.getEnd());
+  }
+
+  /** Returns whether the chain now ends with {@code object}. */
+  private boolean uploadObject(ArchivedLog archive, ChainEnd previous, BuiltObject object) {
     confirmHistory();
-    return store.createObject(builder.getName().formatKey(), parts);
+    if (!store.createObject(object.key(), object.parts())) {
+      // Another archiver is working on this log, or else the next job adopts the object.
+      return false;
+    }
+    ChainEnd end = verifyObject(store, archive.getSuccessor(previous)).getEnd();
+    reportEnd(end);
+    if (IdSummarizer.isDue(end)) {
+      summarizeIds(archive, end);
+    }
+    return end.equals(object.end());
   }
 
   private void confirmHistory() {
