@@ -82,10 +82,14 @@ public final class Archiver {
         Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_OBJECT, 1, MAX_OBJECT_COUNT);
     int overlapCount = objectCount / 4;
     int workerCount = objectCount - overlapCount;
-    Executor uploadExecutor = overlapCount == 0 ? Runnable::run : createUploadExecutor(overlapCount);
+    Executor uploadExecutor =
+        overlapCount == 0 ? Runnable::run : createUploadExecutor(overlapCount);
     for (int index = 0; index < workerCount; index++) {
       var connection = new ClientClusterConnection(runtime.createClient("archiver"));
-      Thread.ofPlatform().name("upload-" + index).daemon().start(() -> runWorker(connection, uploadExecutor));
+      Thread.ofPlatform()
+          .name("upload-" + index)
+          .daemon()
+          .start(() -> runWorker(connection, uploadExecutor));
     }
     loadCompression();
     pollStatus(cluster);
@@ -173,7 +177,8 @@ public final class Archiver {
         try {
           ObjectStore store =
               stores.computeIfAbsent(job.topic().archive().url(), ObjectStores::openStore);
-          new LogUploader(cluster, store, job, LogUploader.DEFAULT_OBJECT_BYTES, uploadExecutor).uploadLog();
+          new LogUploader(cluster, store, job, LogUploader.DEFAULT_OBJECT_BYTES, uploadExecutor)
+              .uploadLog();
           schedule.recordSuccess(job);
           logRecovery(subject);
           finishJob(job, 0);

@@ -176,7 +176,8 @@ public final class ArchiveObject {
   public void verifySections() {
     for (List<EntryBlock> run :
         splitIntoRuns(footer.blocks(), EntryBlock::section, ObjectSection::storedBytes)) {
-      Iterator<byte[]> contents = streamSections(run.stream().map(EntryBlock::section).toList()).iterator();
+      Iterator<byte[]> contents =
+          streamSections(run.stream().map(EntryBlock::section).toList()).iterator();
       run.forEach(block -> parseBlock(block, contents.next()));
     }
     splitIntoRuns(footer.listIndexSections(), Function.identity()).forEach(this::readSections);
@@ -227,7 +228,9 @@ public final class ArchiveObject {
 
   /** {@code sizeGetter} returns the bytes of a section that the reader of a run holds at once. */
   private static <T> List<List<T>> splitIntoRuns(
-      List<T> elements, Function<T, ObjectSection> sectionGetter, ToIntFunction<ObjectSection> sizeGetter) {
+      List<T> elements,
+      Function<T, ObjectSection> sectionGetter,
+      ToIntFunction<ObjectSection> sizeGetter) {
     var runs = new ArrayList<List<T>>();
     long endPosition = -1;
     long runBytes = 0;

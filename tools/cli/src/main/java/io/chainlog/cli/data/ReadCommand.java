@@ -39,7 +39,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code chainlog read}. */
-@Command(description = "Print the payloads of a log, one a line. With --since or --until alone, print all logs.", sortOptions = false)
+@Command(
+    description =
+        "Print the payloads of a log, one a line. With --since or --until alone, print all logs.",
+    sortOptions = false)
 public final class ReadCommand implements Callable<Integer> {
   static final class Start {
     @Option(
@@ -157,14 +160,15 @@ public final class ReadCommand implements Callable<Integer> {
     Duration timeout = connection.getTimeout();
     if (storedPosition.isEmpty() && start.offset == null && start.time == null) {
       long entryCount = Objects.requireNonNullElse(start.lastCount, Long.MAX_VALUE);
-      printEntries(log,
+      printEntries(
+          log,
           visitor ->
               LogScanner.scanLastEntries(client, log, entryCount, follows, timeout, visitor));
     } else {
       ReadPosition from = storedPosition.orElse(ReadPosition.ofOffset(fromOffset));
       long endOffset = follows ? Long.MAX_VALUE : range.latestOffset();
-      printEntries(log,
-          visitor -> LogScanner.scanEntries(client, log, from, endOffset, timeout, visitor));
+      printEntries(
+          log, visitor -> LogScanner.scanEntries(client, log, from, endOffset, timeout, visitor));
     }
   }
 
@@ -189,7 +193,8 @@ public final class ReadCommand implements Callable<Integer> {
         .printTopic(ObjectStores.openStore(url), logOptions, archive, range);
   }
 
-  private void printEntries(LogName log, Function<Predicate<LogEntry>, CompletableFuture<Boolean>> scan)
+  private void printEntries(
+      LogName log, Function<Predicate<LogEntry>, CompletableFuture<Boolean>> scan)
       throws InterruptedException, ExecutionException {
     var output = new StandardOutput();
     Consumer<LogEntry> printer = createPrinter(output, log);
