@@ -22,6 +22,7 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Objects in a bucket of S3, or of a compatible store that supports conditional writes. */
@@ -76,8 +77,16 @@ final class S3ObjectStore implements ObjectStore {
                         parts.stream().map(ByteArrayInputStream::new).toList())),
             parts.stream().mapToLong(part -> part.length).sum(),
             "application/octet-stream");
+    // MinIO closes the connection of a refused write, which would then fail another write.
+    PutObjectRequest request =
+        PutObjectRequest.builder()
+            .bucket(bucket)
+            .key(prefix + key)
+            .ifNoneMatch("*")
+            .overrideConfiguration(options -> options.putHeader("Connection", "close"))
+            .build();
     try {
-      getClient().putObject(put -> put.bucket(bucket).key(prefix + key).ifNoneMatch("*"), body);
+      getClient().putObject(request, body);
       return true;
     } catch (SdkException | UncheckedIOException e) {
       // A store that refuses the condition early may close the connection instead of answering.

@@ -10,8 +10,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -55,6 +58,23 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             () -> openStore(MinioServer.BUCKET, "wrong").createObject("a", List.of(new byte[1])))
         .isInstanceOf(ObjectStoreException.class)
         .hasMessageContaining("SignatureDoesNotMatch");
+  }
+
+  @Test
+  void createsObjectsWhileOtherWritesAreRefused() {
+    ObjectStore store = createStore();
+    List<byte[]> content = List.of(new byte[22]);
+    store.createObject("existing", content);
+    var writes = new ArrayList<CompletableFuture<Boolean>>();
+    try (var executor = Executors.newFixedThreadPool(12)) {
+      for (int index = 0; index < 360; index++) {
+        String key = index % 3 == 0 ? "new-" + index : "existing";
+        writes.add(CompletableFuture.supplyAsync(() -> store.createObject(key, content), executor));
+      }
+    }
+
+    assertThat(writes).allMatch(write -> !write.isCompletedExceptionally());
+    assertThat(store.listKeys("", "", 1000)).hasSize(121);
   }
 
   @Test
