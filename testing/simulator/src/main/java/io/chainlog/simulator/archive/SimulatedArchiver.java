@@ -92,7 +92,8 @@ final class SimulatedArchiver {
 
   private void runJob(UploadJob job, ClusterConnection connection) {
     try {
-      new LogUploader(connection, storeFactory.apply(connection), job, objectBytes, Runnable::run).uploadLog();
+      new LogUploader(connection, storeFactory.apply(connection), job, objectBytes, Runnable::run)
+          .uploadLog();
       schedule.recordSuccess(job);
     } catch (ChainlogException | ObjectStoreException | ArchiveIntegrityException e) {
       loop.writeTrace(() -> "ARCHIVER %s: %s".formatted(job.getLocation(), e.getMessage()));
