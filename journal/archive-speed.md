@@ -9,7 +9,7 @@ docs/performance.md has the settings and the results. This file has what led to 
 
 It is not specific to the archiver. With the store on tmpfs, 2 of 3 runs with an archiver collapsed, and so did 2 of 3 with a second reader instead.
 The nodes write about 520 MB/s to one disk. In four of the six runs, I/O wait rose from about 3% to 20% or more as the written rate fell. In the first, the queue grew before that.
-The archiver still costs something. At 50,000/s, the p99 of a second rose from 21 to 26 ms to 41 to 50 ms in all three runs when its first uploads began, and not in the two calm control runs.
+The archiver still costs something. At 50,000/s, the p99 of a second rose from 21 to 26 ms to 41 to 50 ms in all three runs when its first uploads began, and stayed at 18 to 26 ms in those seconds of two control runs; the third was at 80 to 110 throughout.
 That burst includes its compiler. It reads 15 s of entries from the nodes' disks as fast as it can. **The target of 1.1 is not shown, and probably missed.**
 Untried: pacing a job to a few times its log's rate, and a comparison on nodes with their own disks.
 
