@@ -15,7 +15,7 @@ On saturated nodes that work lowered the goodput, which made more appends late (
 | Reports and pings at fixed intervals | The interval of reports doubles up to 8 s instead of 500 ms, and that of pings doubles too. | `backsOffItsOtherRequestsWhileABacklogLasts`, an expected failure before |
 | A reconnect after an outage costs handshakes with the whole chain | A lost connection no longer makes the route suspect, and the wait before it does not count. | `connectsOnlyToTheHeadAfterAnOutageThatBrokeAllConnections` |
 | Each waiting append costs its own read and write | Appends wait in the client behind a late one. | `holdsAppendsBehindALateOneAndSendsThemTogether` |
-| The initial windows of many streams fill a head's queue | Queueing above 500 ms halves the appends in flight, down to 16. | `shrinksToOneEfficientWriteUnderOverloadAndRecovers` |
+| The initial windows of many streams fill a head's queue | Queueing above 500 ms halves the appends in flight, down to 16. Below that they [double](bugs/saturated-reconnect.md). | `shrinksToOneEfficientWriteUnderOverloadAndRecovers` |
 | Each failover resends the window | After the second loss one append goes first. Five lost connections cost a window of 100 appends 203 resends. | `resendsItsWindowOnceThroughSeveralLostConnections` |
 
 A narrow link to the head is a queue too, and such a head must still hand over. So a wait that a queue explains is reported once in 4 s, and not never.
