@@ -23,7 +23,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -33,9 +32,6 @@ public final class AppendEndpoints {
   private static final int RESULT_BYTES = 200;
 
   private static final int MAX_REPEATED_KEY_BYTES = 4 << 20;
-
-  /** A larger body is parsed in the common pool, because the listener has only one thread. */
-  private static final int MAX_INLINE_PARSE_BYTES = 64 << 10;
 
   /** Shorter than the timeouts of common HTTP clients. */
   private static final int MAX_THROTTLE_MS = 2000;
@@ -108,21 +104,10 @@ public final class AppendEndpoints {
     var sender = new RelayedSender(exchange.getCredentialId());
     ChainlogClient client = authorizeClient(exchange).withSender(sender);
     Parameters parameters = exchange.getParameters();
-    Destination destination = findDestination(parameters);
-    Supplier<List<NewEntry>> parser =
-        () -> BatchParser.parseBatch(exchange.getBody(), parameters.getText("topic"), destination);
-    if (exchange.getBody().length <= MAX_INLINE_PARSE_BYTES) {
-      submitBatch(exchange, client, sender, parser.get());
-    } else {
-      exchange.respondWhenDone(
-          CompletableFuture.supplyAsync(parser),
-          entries -> submitBatch(exchange, client, sender, entries));
-    }
-  }
-
-  private static void submitBatch(
-      HttpExchange exchange, ChainlogClient client, RelayedSender sender, List<NewEntry> entries) {
-    boolean isAtomic = isAtomic(exchange.getParameters());
+    List<NewEntry> entries =
+        BatchParser.parseBatch(
+            exchange.getBody(), parameters.getText("topic"), findDestination(parameters));
+    boolean isAtomic = isAtomic(parameters);
     checkRepeatedKey(exchange, entries.size());
     // Once the entries are submitted, their response cannot be refused.
     if (!exchange.getOutputAccount().requestAppendSpace((long) entries.size() * RESULT_BYTES)) {
