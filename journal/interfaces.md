@@ -41,7 +41,8 @@ A write of several records can leave a whole one after a torn one. Recovery kept
 ## HTTP batches
 
 I had guessed that the objects for each line were the cost. Removing them gained 8% for lines of 1,000 bytes, and left the listener's thread 80 to 85% busy.
-Bodies above 64 KiB are therefore parsed in the common pool. Submitting the entries from there too would unload the client's thread, which is next at 65%, but would let two batches of one client id interleave.
+I then guessed that parsing was the rest, and parsed bodies above 64 KiB in the common pool (`fbe56fca`). On another machine of the same kind that gave 123,000; 128,500; 127,500, beside 360,000; 343,000; 406,000 natively, so I reverted it.
+The target of 80% is met only for small lines. The JDK's decryption and the client's thread, which is 65% busy, are the next suspects.
 A profile on three crowded cores showed only the node's warm-up.
 
 ## Kafka fetch
@@ -55,3 +56,10 @@ A stock consumer has one fetch in flight for each broker, so each disk read adde
 | **Keep unused entries, and read the next range ahead** | Chosen: `RetainedReads`, which already held the reads of the archive. The range is still queried through the read barrier, and a result counts only in its epoch. |
 
 A fetch now also reads only as many partitions as are likely to fit, and a response has up to 8 MiB.
+
+`compare-stock-clients --only throughput` at `1b94a801` then consumed 599,000; 573,000; 615,000 records a second, and from Kafka 876,000; 889,000; 878,000. That is 68% of Kafka's rate, after 44 to 61% in the earlier comparison.
+The old code did not run in this series, whose topic has only batches of 16 KiB, and the three changes were not measured apart. Next would be to encode the records straight into the socket's buffer.
+
+## Kafka produce
+
+Nothing was changed. Batches of 16 KiB gave 173,000; 173,000; 182,000 records a second, and Kafka without a sync 109,000; 151,000; 159,000. The producer has at most five requests in flight for each broker, so twice Kafka's rate probably needs a shorter commit.

@@ -76,3 +76,18 @@ but all three protocols now wait about equally, which points at what they share:
 
 On three crowded cores with cold JVMs, even an idle cluster had a p50 of 0.5 to 3 s, so those runs say little.
 There, with 40 librdkafka producers on the same cores, the light producer's longest wait fell from 35 s to 14 s (one run each), which still fails the reproduction's limit of 2 s.
+
+### The window at new epochs
+
+`BulkWindow` took the first commit of a new epoch for the idle latency, although it had waited behind a full window or carried 7 MB. The base latency is now 0 until a small probe has measured it,
+and an append may exceed the window by only 512 KiB unless it is alone, which leaves small appends as they were. Scaling a large probe by its size was the other option; it would keep a distant chain's window too small for the whole epoch.
+
+| p99 beside 7 MB batches, `measure-isolation INSTALLATION 4 kafka-zstd`, alternating | `9087b810` | With both rules |
+| --- | --- | --- |
+| Native | 151, 88, 82 | 101, 76, 90 |
+| HTTP | 184, 97, 87 | 115, 88, 95 |
+| Kafka | 472, 289, 248 | 297, 273, 286 |
+| The flood's MB/s | 285, 273, 266 | 283, 257, 234 |
+
+The medians fell by about a fifth, and the p99 ranges overlap. **The 807 ms did not recur with the old code**: this series ran only that flood, and had at most 2 new epochs instead of 8 to 10.
+So the cause of that figure is from reading, and the two rules were not measured apart.
