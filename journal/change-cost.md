@@ -107,3 +107,8 @@ Removing the rule for brief disk stalls also removed a side effect: a member tha
 A model tester resent archived requests after a restore, and two logs changed their heads 11 times in 35 s as not reached by their clients. Followers see only new entries, and the head's report of a backlog
 ended after 10 s without a commit, or 1 s after its last lookup, while the clients' reports count for up to 10 s. A head whose last answers were slow retries now keeps its role for that long, or until a commit.
 The cost: if its clients lose it in just that time, the handover takes up to 10 s. Telling the followers of each answered retry would avoid that, but needs a new message, and was not built.
+
+## Reports across epochs
+
+Seed 1718 of `e9bd329e` kept a head that no client reached for 20 s. Another member left and rejoined every few seconds, each epoch discarded the late client's reports, and their intervals had grown to 8 s, so no epoch saw the two that are needed.
+An epoch with the same head now keeps them, but needs one more report after its first 200 ms. Restarting their clock instead would have moved that head only after 20 s (read from the trace).

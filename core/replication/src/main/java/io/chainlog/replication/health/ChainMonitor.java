@@ -98,7 +98,11 @@ public final class ChainMonitor {
         && (isSlow(formerHead) || faultReport != HeadFaultReport.NONE)) {
       peerMonitor.recordHeadFault(formerHead);
     }
-    lateClients.clearEvidence();
+    if (next.findMemberIndex(formerHead) == 0) {
+      lateClients.suspendEvidence(scheduler.getMonotonicNanos());
+    } else {
+      lateClients.clearEvidence();
+    }
     faultReport = HeadFaultReport.NONE;
   }
 

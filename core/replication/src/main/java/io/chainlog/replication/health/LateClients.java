@@ -29,6 +29,9 @@ final class LateClients {
   /** In a storm, the first clients may still wait for their handshakes with the head. */
   private static final long STORM_CONFIRMATION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** The time in which the head of a new epoch admits its waiting appends. */
+  private static final long ACTIVATION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   /** Longer than a revocation or a change of keys takes to reach the members that have its file. */
   private static final long REJECTION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -47,11 +50,13 @@ final class LateClients {
     long firstNanos;
     long lastNanos;
     long expiryNanos;
+    long requiredReportNanos;
 
     void recordReport(long waitedNanos, long nowNanos) {
       if (!isCurrent(nowNanos)) {
         isActive = true;
         firstNanos = nowNanos;
+        requiredReportNanos = nowNanos;
         expiryNanos = nowNanos;
       }
       lastNanos = nowNanos;
@@ -59,8 +64,14 @@ final class LateClients {
       expiryNanos = Math.max(expiryNanos, nowNanos + lifetimeNanos);
     }
 
+    void requireReportFrom(long timeNanos) {
+      requiredReportNanos = timeNanos;
+    }
+
     boolean hasLasted(long durationNanos, long nowNanos) {
-      return isCurrent(nowNanos) && lastNanos - firstNanos >= durationNanos;
+      return isCurrent(nowNanos)
+          && lastNanos - requiredReportNanos >= 0
+          && lastNanos - firstNanos >= durationNanos;
     }
 
     private boolean isCurrent(long nowNanos) {
@@ -117,6 +128,18 @@ final class LateClients {
     routeQueryCounts.clear();
     unservedReports.isActive = false;
     rejections.isActive = false;
+  }
+
+  /**
+   * A new epoch with the same head may have removed the cause, so earlier reports count only with a
+   * later one. They are seconds apart, so an epoch that discarded them could protect the head for
+   * good.
+   */
+  void suspendEvidence(long nowNanos) {
+    lateEndTimes.clear();
+    routeQueryCounts.clear();
+    unservedReports.requireReportFrom(nowNanos + ACTIVATION_NANOS);
+    rejections.requireReportFrom(nowNanos + ACTIVATION_NANOS);
   }
 
   /**

@@ -273,6 +273,24 @@ class DetectionScenarioTest extends LoadScenario {
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
+  void movesUnreachableHeadAlthoughAnEpochSeparatesTheReportsOfItsClient() {
+    startChain(3);
+    String address = SimulatedCluster.formatAddress(nodeA.getName());
+    client.sendRequest(
+        nodeC, id -> new Request.ReportLateAppend(id, LOG_ID, address, 2_000, false));
+    runFor(100);
+    nodeB.crashProcess();
+    runFor(1_900);
+    assertThat(getMembers()).containsExactly(nodeA, nodeC);
+
+    client.sendRequest(
+        nodeC, id -> new Request.ReportLateAppend(id, LOG_ID, address, 4_000, false));
+    runFor(500);
+
+    assertThat(getMembers()).containsExactly(nodeC, nodeA);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
   void movesBusyHeadThatKeepsRejectingOneClient() {
     startBusyChain();
     var rejected = new WireClient(cluster, "rejected-client");
