@@ -64,3 +64,24 @@ Two full runs on 9eccdc42, on 9 cores of a shared machine, took under 4.5 minute
 - Two scenarios on three cores were slower than in sequence, because JVM starts dominate. One timed out while it read its archive from every member.
 - No shared standby appeared while the nodes were 39% idle, as documented. The scenario now starts most clients after it has one.
 - A read from a named member retries until its timeout if the balancer has just moved that replica. The checker skips such a member if an epoch confirms the move.
+
+## Restores, compaction, Python devices and adoptions
+
+A second model that wrote none of the code checked these on 1b94a801 and 0b269059, on three to six cores of a shared machine. It found no lost, repeated or changed entry.
+Each scenario but the last has a checker of its own, which must report violations that are planted in copies of the record: 28 kinds in all.
+
+| Scenario | Faults | Checked | Size of a run |
+| --- | --- | --- | --- |
+| Restore from MinIO, with `BillingReader` | Archivers, heads, billing and MinIO are killed or paused. The archivers stop 3 s before every server is destroyed. A restored head is killed. | Three ledgers (current, behind, new) bill each event once. Entries and checkpoints are unchanged. Retries get their offset, or one above all earlier ones. | 3,854 and 5,483 archived events; 312 and 315 acknowledged but not archived; appends 8 to 15 s after the command started |
+| A drill, in the same run | It appends, saves a checkpoint and runs an archiver. | No object changes. `expire`, `set-archive` and a late `resume` are refused. | 60 and 79 objects |
+| `archive expire`, and another restore | None | Only older entries go. A sample of retries gets `REQUEST_EXPIRED` exactly below the start. | Over 500 entries of each log |
+| `--until`, `resume`, and a restore of the newest history | None | Retries, group offsets, and Kafka readers before and inside a gap | 400 events |
+| Compaction and DeleteRecords, also with tombstones that expire | Heads are killed, paused and wiped; all nodes are killed. | Kafka, HTTP and native reads have the order, the content and each key's latest entry. Kafka's start is exact. | About 10,000 entries, 40 reads of a log, and 17 deletions |
+| Python outbox and reader, through two gateways | About 76 kills and pauses of devices, a reader, gateways and heads; an outbox returns from a backup. | Each enqueued event is stored once and in order, and the readers equal the log. | 10,000 events |
+| Two `--from-backup` adoptions of one backup | Topics are re-created, and one is created, between them. | Offsets rise, and the backup's entries are there. | 1,500 offsets |
+| All controllers and a standby are killed | Twice | Appends resume without `log resume`; P1 to P7 | 4,126 entries |
+
+- **Retries of archived requests moved healthy heads** every 5 s, and each move restarted the searches: about 120 retries of one client with random ids did not end in 70 s.
+  After ef732d4d, 949 retries caused no move, and 141 such retries took 60 s on three saturated cores. Three moves remained in the first 7 s of that run's second restore; their cause was not traced.
+- **DeleteRecords leaves the earlier records of its batch readable** through HTTP, although kafka.md said "any record". The page now says so, and the check requires that only one batch is left.
+- Not checked: TLS, large archives, damaged objects during a restore, `compact,delete`, losses in a snapshot topic, and a device's power loss.
