@@ -68,7 +68,7 @@ Two full runs on 9eccdc42, on 9 cores of a shared machine, took under 4.5 minute
 ## Restores, compaction, Python devices and adoptions
 
 A second model that wrote none of the code checked these on 1b94a801 and 0b269059, on three to six cores of a shared machine. It found no lost, repeated or changed entry.
-Each scenario but the last has a checker of its own, which must report violations that are planted in copies of the record: 28 kinds in all.
+Each scenario but the last has a checker of its own, which must report violations that are planted in copies of the record: 25 kinds in all.
 
 | Scenario | Faults | Checked | Size of a run |
 | --- | --- | --- | --- |
