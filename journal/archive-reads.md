@@ -27,7 +27,7 @@ it gave up entries that the archive had, a resent request was appended again, an
 
 `ArchiveReaderTest` and `ArchivedRequestIdScenarioTest` failed before the fixes. The second printed the request ids 0 to 12, and then 5.
 One case is left: the ids of a damaged object are given up while its archive is set, one of its requests is sent again, and the object is then restored.
-Hiding just that object needs the ranges without ids in the replica's report.
+See [repaired-archive-object](bugs/repaired-archive-object.md).
 
 ## Wrong guesses
 
