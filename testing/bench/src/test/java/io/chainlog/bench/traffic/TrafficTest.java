@@ -136,13 +136,16 @@ class TrafficTest {
             {"cluster": {"logs": 64}, "clients": {"count": 5000, "skew": 0.4, "logs_per_client": 64}}
             """);
 
-    var plan = new TrafficPlan(workload, new Shard(55, 60));
-
-    double share =
-        Arrays.stream(plan.listShardClients())
-            .mapToDouble(client -> 64 * plan.getShare(client, 0))
-            .sum();
-    assertThat(share).isBetween(0.8 / 60, 1.2 / 60);
+    for (int shardIndex = 0; shardIndex < 60; shardIndex++) {
+      var plan = new TrafficPlan(workload, new Shard(shardIndex, 60));
+      double share =
+          Arrays.stream(plan.listShardClients())
+              .mapToDouble(client -> 64 * plan.getShare(client, 0))
+              .sum();
+      // Three readers of a log cost 0.3 of its appends, and four shards own two logs.
+      double readerShare = 0.3 * plan.getShard().listOwnedLogs(64).length / 64;
+      assertThat(share + readerShare).isCloseTo(1.3 / 60, withinPercentage(3));
+    }
   }
 
   @Test
