@@ -81,7 +81,7 @@ The first run of the new code waited 92 s in all for its host, and the others 1 
 
 The member with slow links stayed because the benchmark's delay announced each read before it delivered the bytes. A node takes that for a part of a TLS record, so for a slow transfer, which excuses a long round trip.
 My first guess had been the cost. The same signal reported 1,437 bytes/s, which would have let a backoff keep a frozen member for 1 s again, so a link now counts as at least as fast as its log.
-The narrow link needs 0.5 s of evidence after commits have fallen; that was not changed.
+The narrow link needs 0.5 s of evidence after commits have fallen; that was not changed. In one later run of `d4454cca`, beside the controllers' benchmark, the member with slow links left within its first second (worst append 47), but the narrow link cost 1,671 ms. That was not diagnosed.
 
 ## Stolen processor time
 

@@ -189,3 +189,6 @@ the loopback delivery. Each follower takes 0.03. Only fewer polls would help, an
 With 4 of 150 nodes lost, each suspicion marked all 20 to 27 logs of its reporter, and most nodes report one. So the leader planned nearly all 1,024 logs, at 0.2 ms each, in several rounds before the last of about 80 epochs.
 A suspicion now marks only the logs that its suspect holds, and a decision computes each replica's removal plan once. With five controllers and the pollers on 3 cores of a busy machine, the last failure's epoch came
 162 ms after the loss, against 1,578 and 2,521 ms before (one and two runs, the two changes together).
+
+On 16 cores of a quiet machine, in one run of `d4454cca`, a report led to its epoch after 111 ms at the median and 176 at most, and the last came 151 ms after the loss. The five controllers took 0.98 to 1.14 cores before
+the standbys and 1.24 to 1.36 with them. **Both targets are missed.**

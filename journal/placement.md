@@ -74,3 +74,4 @@ After a fault at peak, the counts used to be restored 10 s later, with one or tw
 A site's heads still return at once, because its loss would otherwise take more than its share.
 
 A shared standby now starts after 20 s of load instead of 60. In the model, all of 64 logs on 70 nodes then have one 35 s after the load starts, and none had before.
+One run of `average.json` at `d4454cca` had no epoch, on a machine whose host delayed it (p99 561 ms).
