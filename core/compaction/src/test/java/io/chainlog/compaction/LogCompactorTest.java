@@ -3,6 +3,7 @@ package io.chainlog.compaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.chainlog.client.Destination;
 import io.chainlog.client.LogEntry;
@@ -12,6 +13,7 @@ import io.chainlog.client.snapshot.CompactedLogReader;
 import io.chainlog.cluster.TopicConfig;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.compaction.LogCompactor.Step;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -120,6 +122,20 @@ final class LogCompactorTest {
     assertThatThrownBy(this::readOffsets).hasMessageContaining("accepted their loss");
     compactAfter(HOUR_MS);
     assertThat(readOffsets()).hasSizeBetween(18, 20).contains(0L, 19L, 21L).isSorted();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "snapshot-loss-unreported", message = "failure of a later read")
+  void reportsALostPageAfterTheNextCompaction() {
+    appendKeys(20);
+    compactAfter(HOUR_MS);
+    cluster.snapshots.loseRange(3, 4);
+    compactAfter(HOUR_MS);
+
+    assertThat(catchThrowable(this::readOffsets))
+        .as("failure of a later read")
+        .isNotNull()
+        .hasMessageContaining("accepted their loss");
   }
 
   private void changeSetting(String key, String value) {

@@ -2,8 +2,14 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.client.ClientOptions;
 import io.chainlog.client.LogEntry;
+import io.chainlog.client.LogName;
+import io.chainlog.client.ReadResult;
 import io.chainlog.cluster.TopicConfig;
+import io.chainlog.protocol.CompactedOffsetMessage;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
 import io.chainlog.simulator.RecoveryCheck;
 import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.Operator;
@@ -13,6 +19,9 @@ import io.chainlog.simulator.compaction.CompactionWorkload;
 import io.chainlog.simulator.compaction.RestoringReader;
 import io.chainlog.simulator.fault.FaultInjector;
 import io.chainlog.simulator.runtime.EventLoop;
+import io.chainlog.simulator.workload.ClientMachine;
+import io.chainlog.simulator.workload.WireClient;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +86,49 @@ final class CompactionScenarioTest extends Scenario {
 
     assertThat(readLog()).isEqualTo(2);
     waitUntil("the tombstone is removed", () -> readLog() == 1);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  @ExpectedFailure(bug = "tombstone-and-isolated-member", message = "offsets of the snapshot")
+  void keepsTombstoneWhileAMemberWithoutControllersServesItsValue() {
+    // A minimum chain length of 3 keeps the isolated node in both chains.
+    startTopic(new ClusterShape(3, 3, 1, 3, 3, 200_000, 1_000_000), 2000);
+    appendAndWait("deleted", new byte[1]);
+    appendAndWait("deleted", null);
+    appendAndWait("kept", new byte[1]);
+    appendAndWait("last", new byte[1]);
+    network = cluster.getNetwork();
+    client = new WireClient(cluster, CLIENT_ID);
+    List<SimulatedNode> heads =
+        cluster.getChains().stream().map(chain -> cluster.getMembers(chain).getFirst()).toList();
+    SimulatedNode isolatedNode =
+        getMembers().stream().filter(node -> !heads.contains(node)).findFirst().orElseThrow();
+    isolateFromControllers(isolatedNode);
+    workload.startCompactors();
+    waitUntilCompacted();
+    runFor(15_000);
+
+    assertThat(
+            waitForResponse(
+                client.sendRequest(isolatedNode, id -> new Request.Read(id, LOG_ID, 0, 1, 1))))
+        .isInstanceOf(Response.Entries.class);
+    assertThat(readSnapshotOffsets()).as("offsets of the snapshot").containsExactly(1L, 2L);
+
+    network.healNetwork();
+    waitUntil("the tombstone is removed", () -> readLog() == 2);
+  }
+
+  private List<Long> readSnapshotOffsets() {
+    CompletableFuture<ReadResult> result =
+        new ClientMachine(cluster, "reader", ClientOptions.UNLIMITED_TIMEOUT)
+            .createClient("reader")
+            .getCompactedReader()
+            .readSnapshot(
+                new LogName(Operator.TOPIC, 0),
+                new CompactedOffsetMessage(0, log.getTrimOffset()),
+                /* maxEntries= */ 10);
+    waitUntil("the read has ended", result::isDone);
+    return result.join().entries().stream().map(LogEntry::getOffset).toList();
   }
 
   private void startTopic(ClusterShape shape, long deleteRetentionMs) {

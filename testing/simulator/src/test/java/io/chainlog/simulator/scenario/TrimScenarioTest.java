@@ -7,16 +7,22 @@ import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.protocol.EntryFingerprints;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.fault.RecordDamage;
+import io.chainlog.simulator.invariant.RequestKey;
+import io.chainlog.simulator.workload.Payloads;
+import io.chainlog.testkit.ExpectedFailure;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** What replicas know and do that have missed a trim or the entries before it. */
@@ -173,6 +179,46 @@ class TrimScenarioTest extends Scenario {
     runFor(5000);
 
     assertThat(getChain().trimOffset()).isEqualTo(expectedOffset);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  @ExpectedFailure(bug = "trim-inside-batch", message = "start offset")
+  void servesNoEntryBelowATrimOffsetInsideABatch() {
+    startChain(3);
+    var group = new ByteArrayOutputStream();
+    for (int index = 0; index < 4; index++) {
+      group.writeBytes(Payloads.encodeEntry(new RequestKey(CLIENT_ID, createRequestId()), 0));
+    }
+    waitForResponse(
+        client.sendRequest(
+            nodeA,
+            id -> new Request.AppendGroup(id, LOG_ID, Request.NO_REQUEST_ID, group.toByteArray())));
+    RecordBatch batch = log.getEntry(4).batch();
+    runFor(1000);
+    operator.sendRequest(new AdminRequest.TrimLog(Operator.TOPIC, 0, 5, false));
+    runFor(2000);
+
+    for (SimulatedNode member : getMembers()) {
+      assertThat(getReplica(member).getStartOffset()).isEqualTo(3);
+      var range = (Response.OffsetRange) waitForResponse(queryOffsetRange(member));
+      assertThat(range.startOffset()).as("start offset").isEqualTo(5);
+      assertTrimmed(member, id -> new Request.Read(id, LOG_ID, 3, 1, 1));
+      assertTrimmed(member, id -> new Request.FindTimestamp(id, LOG_ID, batch.getTimestampMs()));
+      String message = assertTrimmed(member, id -> new Request.Subscribe(id, LOG_ID, 4, 1000));
+      assertThat(EntryFingerprints.findInMessage(message))
+          .isEqualTo(EntryFingerprints.computeFingerprint(batch, batch.findEntryIndex(4)));
+      assertThat(
+              waitForResponse(
+                  client.sendRequest(member, id -> new Request.Read(id, LOG_ID, 5, 1, 1))))
+          .isInstanceOf(Response.Entries.class);
+    }
+  }
+
+  /** Returns the message of the refusal. */
+  private String assertTrimmed(SimulatedNode member, IntFunction<Request> requestFactory) {
+    var refusal = (Response.Refused) waitForResponse(client.sendRequest(member, requestFactory));
+    assertThat(refusal.code()).isEqualTo(ErrorCode.OFFSET_TRIMMED);
+    return refusal.message();
   }
 
   private void trimLog(long offset) {
