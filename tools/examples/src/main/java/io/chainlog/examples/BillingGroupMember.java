@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
@@ -85,9 +87,8 @@ public final class BillingGroupMember implements ConsumerRebalanceListener {
     var log = new LogName(partition.topic(), partition.partition());
     var events = new TreeMap<Long, BillingLedger.Event>();
     for (ConsumerRecord<byte[], byte[]> record : records) {
-      // A consumer does not see the producer's request id.
       byte[] payload = Objects.requireNonNullElse(record.value(), new byte[0]);
-      events.put(record.offset(), new BillingLedger.Event(Long.toString(record.offset()), payload));
+      events.put(record.offset(), new BillingLedger.Event(getEventId(record), payload));
     }
     ReadPosition next = ReadPosition.ofOffset(events.lastKey() + 1);
     if (ledger.chargeEvents(
@@ -97,6 +98,17 @@ public final class BillingGroupMember implements ConsumerRebalanceListener {
     } else {
       seekToLedgerOffset(partition);
     }
+  }
+
+  /**
+   * A consumer does not see the sender's request id. Only the header {@code event-id} identifies an
+   * event that a restore has lost, and that its sender has appended again at another offset.
+   */
+  private static String getEventId(ConsumerRecord<byte[], byte[]> record) {
+    Header header = record.headers().lastHeader("event-id");
+    return header == null || header.value() == null || header.value().length == 0
+        ? Long.toString(record.offset())
+        : "header:" + HexFormat.of().formatHex(header.value());
   }
 
   private void seekToLedgerOffset(TopicPartition partition) {

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.Destination;
+import io.chainlog.client.NewEntry;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.launcher.AdminClient;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalClusterOptions;
+import io.chainlog.protocol.Header;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.BufferedReader;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -95,26 +98,82 @@ class BillingReaderTest {
   @Test
   @Timeout(120)
   void billsEveryEventOfARecreatedTopic() throws Exception {
-    LocalClusterOptions options =
-        LocalClusterOptions.createBuilder(directory.resolve("cluster"))
-            .setNodeCount(1)
-            .setControllerCount(1)
-            .setLogCount(1)
-            .setServesKafka(true)
-            .build();
-    try (LocalCluster cluster = LocalCluster.startCluster(options)) {
+    try (LocalCluster cluster = startClusterWithOneLog()) {
       appendParcels(cluster, 10, 20);
       runGroupMemberUntil(cluster, "parcel-19");
-      AdminClient admin = cluster.getAdminClient();
-      admin.sendRequest(new AdminRequest.DeleteTopic("default", false), AdminResponse.Result.class);
-      admin.sendRequest(
-          new AdminRequest.CreateTopic("default", 1, 1, 1, 0, 0), AdminResponse.Result.class);
+      recreateTopic(cluster);
       appendParcels(cluster, 20, 50);
       runGroupMemberUntil(cluster, "parcel-49");
     }
 
     assertThat(queryNumber("SELECT count(DISTINCT parcel_id) FROM charges")).isEqualTo(40);
     assertThat(queryNumber("SELECT count(*) FROM charges")).isEqualTo(40);
+  }
+
+  @Test
+  @Timeout(120)
+  void billsALostAndRepeatedEventOnceByItsHeader() throws Exception {
+    NewEntry event = createEvent("scan-1");
+
+    billAcrossLoss(event, List.of(event, createEvent("scan-2")));
+
+    assertThat(queryNumber("SELECT count(*) FROM charges WHERE parcel_id = 'parcel-1'"))
+        .isEqualTo(2);
+  }
+
+  @Test
+  @Timeout(120)
+  @ExpectedFailure(bug = "kafka-reader-after-restore", message = "charges of one request")
+  void billsALostAndRepeatedRequestOnceWithoutAHeader() throws Exception {
+    NewEntry event = createEvent("scan-1").withHeaders(List.of()).withRequestId(1);
+
+    billAcrossLoss(event, List.of(event));
+
+    assertThat(queryNumber("SELECT count(*) FROM charges WHERE parcel_id = 'parcel-1'"))
+        .as("charges of one request")
+        .isEqualTo(1);
+  }
+
+  /**
+   * Like a restore, a re-created topic has lost entries and their ids, and continues after a gap.
+   */
+  private void billAcrossLoss(NewEntry lostEvent, List<NewEntry> laterEvents) throws Exception {
+    try (LocalCluster cluster = startClusterWithOneLog()) {
+      appendEvents(cluster, List.of(lostEvent));
+      runGroupMemberUntil(cluster, "parcel-1");
+      recreateTopic(cluster);
+      appendEvents(cluster, laterEvents);
+      appendParcels(cluster, 2, 3);
+      runGroupMemberUntil(cluster, "parcel-2");
+    }
+  }
+
+  private static NewEntry createEvent(String eventId) {
+    return NewEntry.of(Destination.ofKey("default", "parcel-1"), "parcel-1,250".getBytes(UTF_8))
+        .withHeaders(List.of(Header.ofText("event-id", eventId)));
+  }
+
+  private static void appendEvents(LocalCluster cluster, List<NewEntry> events) {
+    try (var client = ChainlogClient.connect(cluster.createClientOptions().build(), "device")) {
+      events.forEach(event -> client.append(event).join().getOffsetOrThrow());
+    }
+  }
+
+  private LocalCluster startClusterWithOneLog() throws Exception {
+    return LocalCluster.startCluster(
+        LocalClusterOptions.createBuilder(directory.resolve("cluster"))
+            .setNodeCount(1)
+            .setControllerCount(1)
+            .setLogCount(1)
+            .setServesKafka(true)
+            .build());
+  }
+
+  private static void recreateTopic(LocalCluster cluster) throws Exception {
+    AdminClient admin = cluster.getAdminClient();
+    admin.sendRequest(new AdminRequest.DeleteTopic("default", false), AdminResponse.Result.class);
+    admin.sendRequest(
+        new AdminRequest.CreateTopic("default", 1, 1, 1, 0, 0), AdminResponse.Result.class);
   }
 
   private void runGroupMemberUntil(LocalCluster cluster, String parcelId) throws Exception {

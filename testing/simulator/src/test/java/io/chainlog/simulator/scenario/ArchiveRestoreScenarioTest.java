@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.archive.read.ArchivedRequestIds;
 import io.chainlog.cluster.ChainConfiguration;
-import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -247,17 +246,6 @@ class ArchiveRestoreScenarioTest extends ArchivedScenario {
 
   private boolean commitRequest(AdminRequest request) {
     return sendAdminRequest(request) instanceof AdminResponse.Result;
-  }
-
-  private AdminRequest destroyCluster(long untilMs) {
-    archive.stopArchiving();
-    operator.setCreatesTopic(false);
-    runFor(1_000);
-    log.recordLossOfReplicas(new OffsetRange(0, log.getCommitOffset()));
-    cluster.replaceCluster();
-    cluster.getNodes().forEach(client::closeConnection);
-    runFor(5_000);
-    return archive.planRestore(untilMs);
   }
 
   private void restoreCluster(long untilMs) {

@@ -2,8 +2,11 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.archive.format.IdSummary;
 import io.chainlog.archive.read.ArchiveScanner;
+import io.chainlog.archive.read.ArchivedLog;
 import io.chainlog.archive.read.ScanRange;
+import io.chainlog.archive.store.MemoryObjectStore;
 import io.chainlog.client.LogEntry;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.OffsetRange;
@@ -12,11 +15,12 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
-/** The replicas lose the request ids of trimmed entries while the archive is removed. */
+/** The replicas lose the request ids of trimmed entries that no archive can supply. */
 class ArchivedRequestIdScenarioTest extends ArchivedScenario {
   @RepeatedTest(SEED_COUNT)
   void readsARequestOnceAfterTheSameArchiveIsSetAgain() {
@@ -33,8 +37,45 @@ class ArchivedRequestIdScenarioTest extends ArchivedScenario {
     sendAdminRequest(new AdminRequest.SetArchive(Operator.TOPIC, "s3://simulated", false, false));
     waitUntil("the archive is complete", archive::isComplete);
 
-    var requestIds = new ArrayList<Long>();
     var gaps = new ArrayList<OffsetRange>();
+    assertThat(scanRequestIds(gaps)).containsExactly(trimOffset, 5L);
+    assertThat(gaps).containsExactly(new OffsetRange(0, trimOffset));
+  }
+
+  @RepeatedTest(3)
+  @ExpectedFailure(bug = "repaired-archive-object", message = "archived request ids")
+  void readsARequestOnceAfterItsObjectIsRepaired() {
+    // A retry of an id below the client's highest known one would be refused.
+    long requestId = 1_000_000;
+    long offset = appendEntry(requestId);
+    archiveEntries(10);
+    archiveAndTrim(10);
+    // The invariant checks the trim against the intact archive.
+    runFor(100);
+    long trimOffset = getChain().trimOffset();
+    MemoryObjectStore store = cluster.getBucket().getStore();
+    String key = findObjectKey(offset);
+    byte[] bytes = store.deleteObject(key);
+    ArchivedLog history = archive.openLog(0);
+    deleteDirectory(
+        IdSummary.formatDirectory(history.getLocation(), history.getHistory().historyId()));
+    loseTrimmedRequestIds();
+    assertThat(acceptLoss(true)).asString().contains("can be appended again");
+    assertThat(acceptLoss(false)).isInstanceOf(AdminResponse.Result.class);
+    log.recordLostRequestIds(trimOffset);
+    assertThat(appendEntry(requestId)).isGreaterThan(trimOffset);
+
+    store.createObject(key, List.of(bytes));
+    waitUntil("the archive is complete", archive::isComplete);
+
+    assertThat(scanRequestIds(new ArrayList<>()))
+        .as("archived request ids")
+        .containsOnlyOnce(requestId);
+  }
+
+  /** Reads the present history, and adds its gaps to {@code gaps}. */
+  private List<Long> scanRequestIds(List<OffsetRange> gaps) {
+    var requestIds = new ArrayList<Long>();
     var visitor =
         new ArchiveScanner.Visitor() {
           @Override
@@ -48,8 +89,7 @@ class ArchivedRequestIdScenarioTest extends ArchivedScenario {
           }
         };
     new ArchiveScanner(archive.openLog(0), ScanRange.ALL, visitor, Runnable::run).scanEntries();
-    assertThat(requestIds).containsExactly(trimOffset, 5L);
-    assertThat(gaps).containsExactly(new OffsetRange(0, trimOffset));
+    return requestIds;
   }
 
   /** Leaves only a member that has copied the entries, but not the ids of the trimmed ones. */

@@ -1,6 +1,8 @@
 package io.chainlog.simulator.scenario;
 
 import io.chainlog.archive.format.ArchiveObject;
+import io.chainlog.archive.store.MemoryObjectStore;
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.protocol.RecordBatch;
@@ -50,8 +52,25 @@ abstract class ArchivedScenario extends Scenario {
     archive.setTrimming(false);
   }
 
+  /** Replaces every server with an empty one, and returns the request for the restore. */
+  AdminRequest destroyCluster(long untilMs) {
+    archive.stopArchiving();
+    operator.setCreatesTopic(false);
+    runFor(1_000);
+    log.recordLossOfReplicas(new OffsetRange(0, log.getCommitOffset()));
+    cluster.replaceCluster();
+    cluster.getNodes().forEach(client::closeConnection);
+    runFor(5_000);
+    return archive.planRestore(untilMs);
+  }
+
   ArchiveObject findObject(long offset) {
     return archive.openLog(0).getObject(offset);
+  }
+
+  void deleteDirectory(String directory) {
+    MemoryObjectStore store = cluster.getBucket().getStore();
+    store.deleteObjects(store.listKeys(directory, "", Integer.MAX_VALUE));
   }
 
   String findObjectKey(long offset) {
