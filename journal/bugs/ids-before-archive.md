@@ -8,3 +8,4 @@
 - **Fix, not built:** The first job of a history whose start offset is above the topic's first one pages through a replica's client index, as a new member does with `ClientPageReply`,
   and stores it as an `IdSummary` that ends at the start offset. The restore then gives up no ids, and such a retry gets `REQUEST_EXPIRED`, as after an expiry.
   It needs a client request for those pages under the `archive` permission, and trims must wait for that summary.
+- **Test:** `LateArchiveRestoreScenarioTest.refusesARetryAboveTheHighestArchivedId` is expected to fail. `refusesARetryBelowTheHighestArchivedId` checks the part that is refused.
