@@ -119,6 +119,6 @@ Release 1.1.0 had this result at `3e2f38b3`, with six logs for each device, dire
 ## Open at full size, worst first
 
 1. Waits of 300 to 480 ms occur without an injected fault, and a delivery took 844 ms just after the step to peak. Hosts stole over a core from 38 machines.
-2. There were 43 epochs at peak, of which about 25 followed no injected fault. One starved node was recruited twice for the same log.
+2. There were 43 epochs at peak, of which 29 followed no injected fault. One starved node was recruited twice for the same log.
 3. Three planned moves for balance happened at peak.
 4. The median is 25 ms, of which a sparse link's coalescing can take 20.
