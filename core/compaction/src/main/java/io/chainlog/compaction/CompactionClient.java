@@ -1,11 +1,17 @@
 package io.chainlog.compaction;
 
 import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
 import io.chainlog.client.snapshot.LogSource;
+import io.chainlog.protocol.LogRoute;
 import java.util.concurrent.CompletableFuture;
 
 /** A compactor's access to the cluster. The methods are those of the Java client. */
 public interface CompactionClient extends LogSource {
+  CompletableFuture<LogRoute> connectToHead(LogName log);
+
+  CompletableFuture<LogRange> getOffsetRangeFromMember(String address, LogName log);
+
   CompletableFuture<Long> findOffsetByTime(LogName log, long timestampMs);
 
   CompletableFuture<Long> findOffsetBySize(LogName log, long byteCount);

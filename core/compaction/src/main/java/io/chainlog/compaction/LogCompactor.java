@@ -62,7 +62,11 @@ public final class LogCompactor {
     if (!input.isDamaged() && !trigger.isDue(limitOffset)) {
       return Step.NOTHING;
     }
-    var builder = new SnapshotBuilder(client, resources, input, fetchRevision().timeMs());
+    boolean startsRetention =
+        input.snapshots().manifest().minTombstoneTimeMs() != Long.MAX_VALUE
+            && new TrimConfirmation(client, input).isTrimmedOnAllMembers();
+    var builder =
+        new SnapshotBuilder(client, resources, input, fetchRevision().timeMs(), startsRetention);
     builder.writeRecords(limitOffset);
     checkSettings(topic);
     builder.commitSnapshot();

@@ -17,15 +17,23 @@ final class SnapshotBuilder {
   private final KeyOffsetMap latestOffsets;
   private final long nowMs;
 
+  /** The start for the previous snapshot's tombstones that have none, or 0 to leave them so. */
+  private final long retentionStartMs;
+
   /** The last entry in {@code latestOffsets}. It stays in the log, so that every read finds one. */
   private long endOffset;
 
-  /** {@code nowMs} must follow the queries of {@code input}. */
+  /** {@code nowMs} must follow the queries of {@code input} and its {@link TrimConfirmation}. */
   SnapshotBuilder(
-      CompactionClient client, CompactionResources resources, CompactionInput input, long nowMs) {
+      CompactionClient client,
+      CompactionResources resources,
+      CompactionInput input,
+      long nowMs,
+      boolean startsRetention) {
     this.client = client;
     this.input = input;
     this.nowMs = nowMs;
+    retentionStartMs = startsRetention ? nowMs + TrimConfirmation.REMOVED_MEMBER_DELAY_MS : 0;
     writer = new SnapshotWriter(client, resources, input.snapshots(), nowMs);
     latestOffsets = new KeyOffsetMap(resources.keyMapBytes());
     endOffset = input.getFromOffset();
@@ -81,14 +89,16 @@ final class SnapshotBuilder {
   }
 
   /**
-   * A tombstone's retention starts only now, when the values that it replaced can no longer be
-   * read. A reader that has seen one of them then has the whole retention to reach the tombstone.
+   * A tombstone's retention starts only when the values that it replaced can no longer be read. A
+   * reader that has seen one of them then has the whole retention to reach the tombstone.
    */
   private void copyPreviousRecord(SnapshotRecord record) {
     long offset = record.entry().getOffset();
     if (offset > writer.getLastOffset() && offset < input.getFromOffset()) {
       copyRecord(
-          record.tombstoneTimeMs() == 0 ? new SnapshotRecord(record.entry(), nowMs) : record);
+          record.tombstoneTimeMs() == 0
+              ? new SnapshotRecord(record.entry(), retentionStartMs)
+              : record);
     }
   }
 

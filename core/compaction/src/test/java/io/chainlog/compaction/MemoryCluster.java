@@ -13,6 +13,7 @@ import io.chainlog.protocol.CompactedOffsetMessage;
 import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogGap;
+import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
@@ -75,6 +76,16 @@ final class MemoryCluster implements CompactionClient {
     }
     return CompletableFuture.completedFuture(
         new LogRange(source == log ? 0 : source.startOffset, source.endOffset, gaps));
+  }
+
+  @Override
+  public CompletableFuture<LogRoute> connectToHead(LogName name) {
+    return CompletableFuture.completedFuture(new LogRoute(0, 1, List.of("member")));
+  }
+
+  @Override
+  public CompletableFuture<LogRange> getOffsetRangeFromMember(String address, LogName name) {
+    return getOffsetRange(name);
   }
 
   @Override

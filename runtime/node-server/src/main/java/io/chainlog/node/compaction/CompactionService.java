@@ -12,6 +12,7 @@ import io.chainlog.compaction.CompactionClient;
 import io.chainlog.compaction.CompactionResources;
 import io.chainlog.compaction.LogCompactor;
 import io.chainlog.http.monitoring.MetricSet;
+import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import io.chainlog.replication.node.NodeCore;
 import java.security.SecureRandom;
@@ -168,6 +169,16 @@ public final class CompactionService implements AutoCloseable {
     @Override
     public CompletableFuture<LogRange> getOffsetRange(LogName log) {
       return supplier.get().getOffsetRange(log);
+    }
+
+    @Override
+    public CompletableFuture<LogRoute> connectToHead(LogName log) {
+      return supplier.get().connectToHead(log);
+    }
+
+    @Override
+    public CompletableFuture<LogRange> getOffsetRangeFromMember(String address, LogName log) {
+      return supplier.get().getOffsetRangeFromMember(address, log);
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.chainlog.compaction.CompactionClient;
 import io.chainlog.compaction.CompactionResources;
 import io.chainlog.compaction.LogCompactor;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import io.chainlog.simulator.archive.Coroutine;
 import io.chainlog.simulator.cluster.Operator;
@@ -94,6 +95,16 @@ final class SimulatedCompactor implements CompactionClient {
   @Override
   public CompletableFuture<LogRange> getOffsetRange(LogName log) {
     return client.getOffsetRange(log);
+  }
+
+  @Override
+  public CompletableFuture<LogRoute> connectToHead(LogName log) {
+    return client.connectToHead(log);
+  }
+
+  @Override
+  public CompletableFuture<LogRange> getOffsetRangeFromMember(String address, LogName log) {
+    return client.getOffsetRangeFromMember(address, log);
   }
 
   @Override

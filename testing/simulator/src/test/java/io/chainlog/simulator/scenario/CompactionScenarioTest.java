@@ -21,7 +21,6 @@ import io.chainlog.simulator.fault.FaultInjector;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.workload.ClientMachine;
 import io.chainlog.simulator.workload.WireClient;
-import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -89,7 +88,6 @@ final class CompactionScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  @ExpectedFailure(bug = "tombstone-and-isolated-member", message = "offsets of the snapshot")
   void keepsTombstoneWhileAMemberWithoutControllersServesItsValue() {
     // A minimum chain length of 3 keeps the isolated node in both chains.
     startTopic(new ClusterShape(3, 3, 1, 3, 3, 200_000, 1_000_000), 2000);
