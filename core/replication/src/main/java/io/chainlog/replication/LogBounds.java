@@ -2,6 +2,7 @@ package io.chainlog.replication;
 
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
@@ -10,6 +11,7 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.protocol.LogGap;
 import io.chainlog.protocol.Response;
+import io.chainlog.protocol.TopicNames;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,11 +41,14 @@ public final class LogBounds {
     if (topic != null && ArchiveReference.isServed(topic)) {
       offset = Math.min(offset, getArchiveStartOffset());
     }
-    ChainConfiguration chain =
-        topic != null && topic.config().isCompacted() ? table.findChain(log.getLogId()) : null;
-    if (chain != null) {
-      // The store keeps the whole batch at the trim offset, whose earlier entries may be replaced.
-      offset = Math.max(offset, chain.trimOffset());
+    // The store keeps the whole batch at the trim offset, whose earlier entries are deleted.
+    ChainConfiguration chain = table.findChain(log.getLogId());
+    if (chain != null && topic != null) {
+      if (topic.config().isCompacted()) {
+        offset = Math.max(offset, chain.trimOffset());
+      } else if (hasExactTrims(topic)) {
+        offset = Math.max(offset, Math.min(chain.trimOffset(), log.getCommitOffset()));
+      }
     }
     return Math.max(offset, getFirstOffset());
   }
@@ -159,6 +164,13 @@ public final class LogBounds {
       }
     }
     return ranges;
+  }
+
+  /** Release 1.1.0 serves whole batches, and only its own compaction trims the checkpoints. */
+  private boolean hasExactTrims(TopicDescriptor topic) {
+    return table.getClusterVersion() >= ClusterVersion.RELEASE_1_2
+        && !topic.archive().isEnabled()
+        && !topic.name().equals(TopicNames.CHECKPOINTS);
   }
 
   private List<OffsetRange> listGapRanges() {

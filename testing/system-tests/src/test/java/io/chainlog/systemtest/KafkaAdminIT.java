@@ -5,6 +5,8 @@ import static io.chainlog.systemtest.support.Clusters.createWait;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.LogName;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.systemtest.support.Cli;
 import java.nio.ByteBuffer;
@@ -151,6 +153,15 @@ final class KafkaAdminIT {
                 .get()
                 .offset())
         .isEqualTo(offset);
+    try (ChainlogClient client =
+        ChainlogClient.connect(cluster.createClientOptions().build(), "reader")) {
+      var log = new LogName("purged", 0);
+      createWait("the native start offset")
+          .until(() -> client.getOffsetRange(log).join().startOffset() == offset);
+      assertThatThrownBy(() -> client.read(log, 0, 1).join())
+          .hasMessageContaining("startOffset=" + offset);
+      assertThat(client.read(log, offset, 1).join().entries()).hasSize(1);
+    }
     assertThatThrownBy(() -> deleteRecords(partition, offset + 2))
         .hasCauseInstanceOf(OffsetOutOfRangeException.class);
     assertThat(deleteRecords(partition, -1)).isEqualTo(offset + 1);

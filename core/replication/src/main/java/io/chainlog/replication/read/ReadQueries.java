@@ -297,7 +297,8 @@ final class ReadQueries {
           } else if (offset < 0
               || (isTimeTrimmed(query.timestampMs(), offset) && log.isTrimBoundaryPending())) {
             refusals.refuseTemporarily(connection, query.correlationId(), ErrorCode.NOT_SERVING);
-          } else if (isTimeTrimmed(query.timestampMs(), offset)) {
+          } else if (isTimeTrimmed(query.timestampMs(), offset)
+              || Math.max(offset, bounds.getFirstOffset()) < bounds.getStartOffset()) {
             refusals.refuseTrimmedTime(connection, query);
           } else {
             connection.sendResponse(

@@ -20,16 +20,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The refusals that reads and subscriptions share. */
 final class ReadRefusals {
+  private static final int MAX_FINGERPRINT_READ_COUNT = 4096;
+
   private final RequestRefuser refuser;
   private final LogStore log;
   private final LogBounds bounds;
   private final ReadBarrier barrier;
+  private final ReadServices services;
+  private int fingerprintReadCount;
 
   ReadRefusals(ReadServices services, ReadBarrier barrier) {
     this.refuser = services.refuser();
     this.log = services.log();
     this.bounds = services.bounds();
     this.barrier = barrier;
+    this.services = services;
   }
 
   /** Refuses a request that this member cannot answer now, though another one may. */
@@ -88,14 +93,58 @@ final class ReadRefusals {
       referToSnapshot(connection, correlationId, offset);
       return;
     }
+    if (offset >= log.getStartOffset() && offset == bounds.getStartOffset() - 1) {
+      refuseWithStoredFingerprint(connection, correlationId, offset);
+      return;
+    }
     boolean isLastTrimmed = offset >= 0 && offset == log.getStartOffset() - 1;
     if ((offset >= bounds.getStartOffset() && offset <= log.getCommitOffset())
         || (isLastTrimmed && log.isTrimBoundaryPending())) {
       refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
       return;
     }
+    refuseOutsideRange(
+        connection,
+        correlationId,
+        offset,
+        isLastTrimmed ? log.getTrimBoundary().fingerprint() : EntryFingerprints.UNKNOWN);
+  }
+
+  /** A reader that resumes at the start offset compares the entry before it. */
+  private void refuseWithStoredFingerprint(
+      ClientConnection connection, int correlationId, long offset) {
+    if (fingerprintReadCount >= MAX_FINGERPRINT_READ_COUNT) {
+      refuseTemporarily(connection, correlationId, ErrorCode.OVERLOADED);
+      return;
+    }
+    fingerprintReadCount++;
+    services
+        .readThroughLog()
+        .readBatches(
+            offset,
+            offset + 1,
+            /* maxBytes= */ 1,
+            batches -> {
+              fingerprintReadCount--;
+              if (batches.isEmpty() || offset >= bounds.getStartOffset()) {
+                refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
+                return;
+              }
+              RecordBatch batch = batches.getFirst();
+              refuseOutsideRange(
+                  connection,
+                  correlationId,
+                  offset,
+                  findLostRange(bounds.listAcceptedLosses(), batch) != null
+                      ? EntryFingerprints.UNKNOWN
+                      : EntryFingerprints.computeFingerprint(batch, batch.findEntryIndex(offset)));
+            });
+  }
+
+  private void refuseOutsideRange(
+      ClientConnection connection, int correlationId, long offset, long fingerprint) {
     ErrorCode code =
-        offset >= 0 && offset < log.getStartOffset()
+        offset >= 0 && offset < Math.max(log.getStartOffset(), bounds.getStartOffset())
             ? ErrorCode.OFFSET_TRIMMED
             : ErrorCode.OFFSET_OUT_OF_RANGE;
     refuser.refuseRequest(
@@ -105,7 +154,7 @@ final class ReadRefusals {
         EntryFingerprints.addToMessage(
             "offset=%d is outside the valid range: startOffset=%d, latestOffset=%d"
                 .formatted(offset, bounds.getStartOffset(), log.getCommitOffset()),
-            isLastTrimmed ? log.getTrimBoundary().fingerprint() : EntryFingerprints.UNKNOWN));
+            fingerprint));
   }
 
   /**

@@ -16,7 +16,6 @@ import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.fault.RecordDamage;
 import io.chainlog.simulator.invariant.RequestKey;
 import io.chainlog.simulator.workload.Payloads;
-import io.chainlog.testkit.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -182,7 +181,6 @@ class TrimScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  @ExpectedFailure(bug = "trim-inside-batch", message = "start offset")
   void servesNoEntryBelowATrimOffsetInsideABatch() {
     startChain(3);
     var group = new ByteArrayOutputStream();

@@ -125,7 +125,7 @@ public final class LogCommand {
     }
   }
 
-  @Command(name = "trim", description = "Delete the batches of entries that lie below an offset.")
+  @Command(name = "trim", description = "Delete the entries below an offset.")
   void trimLog(
       @Mixin LogOptions logOptions,
       @Option(
