@@ -25,7 +25,7 @@ None but the last was built, so there are no comparative numbers.
 - **The client merges.** The node answers `OFFSET_TRIMMED` with a marker, and reports the log's first offset as its start. With the physical start, a client of 1.1.0 that reads "from the start" would silently miss all compacted keys.
 - **The last mapped entry stays in the log.** My first design let a read return nothing below the end of the log, after trailing tombstones had expired. Every reader loop, in four interfaces, would have needed a case for that.
 - **A tombstone's retention starts at the compaction after the trim of its values.** Counted from its append, a small log that is first compacted after a week drops value and tombstone together, one second after a reader saw the value. Counted from the snapshot's commit, a delayed trim does the same.
-  The cost is that a tombstone stays up to twice as long. The trim is confirmed by one member only: a member that serves reads without the controllers for longer than the retention could still show the old value.
+  The cost is that a tombstone stays up to twice as long. [Every member must confirm the trim](bugs/tombstone-and-isolated-member.md).
 - **`min.compaction.lag.ms` is 5 minutes, not Kafka's 0.** Kafka never compacts its active segment. Here a compacted entry's retry gets `REQUEST_EXPIRED` instead of its offset, and librdkafka retries for 5 minutes.
 - **The policy is fixed at creation.** A log that retention has already trimmed could not be told from one whose snapshot is lost.
 
