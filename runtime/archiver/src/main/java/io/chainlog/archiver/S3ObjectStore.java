@@ -93,8 +93,20 @@ final class S3ObjectStore implements ObjectStore {
       if (hasStatus(e, PRECONDITION_FAILED) || isPresent(key)) {
         return false;
       }
-      throw createFailure("write", key, e);
+      throw createFailure("write", key, hasErrorCode(e) ? e : findRefusal(key, e));
     }
+  }
+
+  /** A store that refuses the credentials can close before its response arrives. A read gets it. */
+  private RuntimeException findRefusal(String key, RuntimeException writeFailure) {
+    try {
+      var _ = readSuffix(key, 1);
+    } catch (ObjectStoreException readFailure) {
+      if (readFailure.getCause() instanceof S3Exception refusal) {
+        return refusal;
+      }
+    }
+    return writeFailure;
   }
 
   @Override
@@ -200,6 +212,12 @@ final class S3ObjectStore implements ObjectStore {
       client = clientFactory.get();
     }
     return client;
+  }
+
+  private static boolean hasErrorCode(RuntimeException failure) {
+    return failure instanceof S3Exception refusal
+        && refusal.awsErrorDetails() != null
+        && refusal.awsErrorDetails().errorCode() != null;
   }
 
   private static boolean hasStatus(RuntimeException failure, int statusCode) {

@@ -58,6 +58,12 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             () -> openStore(MinioServer.BUCKET, "wrong").createObject("a", List.of(new byte[1])))
         .isInstanceOf(ObjectStoreException.class)
         .hasMessageContaining("SignatureDoesNotMatch");
+    // The store closes the connection while this body is still being sent.
+    assertThatThrownBy(
+            () ->
+                openStore(MinioServer.BUCKET, "wrong")
+                    .createObject("a", List.of(new byte[16 << 20])))
+        .hasMessageContainingAll("cannot write", "SignatureDoesNotMatch");
   }
 
   @Test
