@@ -10,6 +10,7 @@ import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.archive.ArchiveSource;
 import io.chainlog.cluster.peer.PeerHandshake.Purpose;
+import io.chainlog.http.monitoring.MetricSet;
 import io.chainlog.node.client.ClientDrainer;
 import io.chainlog.node.client.ClientListener;
 import io.chainlog.node.client.ClientPort;
@@ -123,6 +124,14 @@ final class NodeDriver implements NodeEnvironment {
 
   int getClientConnectionCount() {
     return clientListener.getConnectionCount();
+  }
+
+  /** Adds the metrics of the loops and sockets. Runs on the core loop. */
+  void addMetrics(MetricSet metrics) {
+    runtime.coreLoop().addMetrics(metrics);
+    clientLoops.forEach(loop -> loop.addMetrics(metrics));
+    clientListener.getMetrics().addMetrics(metrics);
+    peerSender.addMetrics(metrics);
   }
 
   /** Peers come first, because their messages are on the critical path of every append. */

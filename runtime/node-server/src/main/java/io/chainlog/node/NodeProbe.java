@@ -7,8 +7,8 @@ import io.chainlog.http.monitoring.MetricSet;
 import io.chainlog.http.monitoring.ProcessProbe;
 import io.chainlog.node.checkpoint.CheckpointCompactor;
 import io.chainlog.node.checkpoint.ReaderLagMetrics;
+import io.chainlog.node.runtime.LatencyMetrics;
 import io.chainlog.protocol.ErrorCode;
-import io.chainlog.replication.metrics.LatencyHistogram;
 import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.replication.node.NodeCore;
 import io.chainlog.storage.NodeStore;
@@ -79,21 +79,25 @@ final class NodeProbe implements ProcessProbe {
         "node_refusals", "Refused requests of the native protocol.", "code", refusals);
     addStorageMetrics(metrics);
     NodeLatencies latencies = core.getLatencies();
-    addHistogram(
+    LatencyMetrics.addHistogram(
         metrics,
         "node_append_latency_seconds",
         "Time from an entry's arrival at the head to its acknowledgement.",
         latencies.append());
-    addHistogram(
+    LatencyMetrics.addHistogram(
         metrics,
         "node_sync_latency_seconds",
         "Duration of a write and its sync.",
         latencies.sync());
-    addHistogram(
+    LatencyMetrics.addHistogram(
         metrics,
         "node_delivery_latency_seconds",
         "Time from an entry's timestamp to its push to tailing readers.",
         latencies.delivery());
+    LatencyMetrics.addStage(metrics, "seal", latencies.sealStage());
+    LatencyMetrics.addStage(metrics, "sync", latencies.syncStage());
+    LatencyMetrics.addStage(metrics, "commit", latencies.commitStage());
+    driver.addMetrics(metrics);
     readerLag.addMetrics(metrics, CheckpointCompactor.findHeadedLogs(core));
     metricSources.forEach(source -> source.accept(metrics));
     for (ReplicaReport report : core.createReports()) {
@@ -107,16 +111,6 @@ final class NodeProbe implements ProcessProbe {
       }
     }
     return metrics;
-  }
-
-  private static void addHistogram(
-      MetricSet metrics, String name, String help, LatencyHistogram histogram) {
-    metrics.addHistogram(
-        name,
-        help,
-        LatencyHistogram.getBoundsSeconds(),
-        histogram.copyCounts(),
-        histogram.getSumSeconds());
   }
 
   private void addStorageMetrics(MetricSet metrics) {

@@ -51,6 +51,33 @@ class MetricsTest {
   }
 
   @Test
+  void reportsStagesOfAppendsAndWorkOfLoops() throws Exception {
+    try (var cluster = new TestCluster(directory, SecurityConfig.LOOPBACK_ONLY, "a", "b");
+        var http = new HttpTestClient(cluster, "a");
+        var writer = cluster.connectClient("a", "")) {
+      for (int requestId = 1; requestId <= 32; requestId++) {
+        assertThat(
+                writer.exchangeRequest(
+                    SocketTestClient.createAppend(TestController.LOG_ID, "truck", requestId, 10)))
+            .isInstanceOf(Response.Acknowledged.class);
+      }
+
+      assertThat(http.sendGet("/metrics"))
+          .contains(
+              "chainlog_node_append_stage_seconds_count{stage=\"seal\"} 32\n",
+              "chainlog_node_append_stage_seconds_count{stage=\"sync\"} 32\n",
+              "chainlog_node_append_stage_seconds_count{stage=\"commit\"} 32\n",
+              "chainlog_node_loop_cpu_seconds_total{loop=\"core\"}",
+              "chainlog_node_loop_iterations_total{loop=\"client-0\"}")
+          .containsPattern("stage_seconds_count\\{stage=\"read\"} [1-9]")
+          .containsPattern("stage_seconds_count\\{stage=\"response\"} [1-9]")
+          .containsPattern("peer_messages_total\\{type=\"Replicate\"} [1-9]")
+          .containsPattern("chainlog_node_peer_writes_total [1-9]")
+          .containsPattern("chainlog_node_client_writes_total [1-9]");
+    }
+  }
+
+  @Test
   void countsRefusalsByErrorCode() throws Exception {
     try (var cluster = new TestCluster(directory, SecurityConfig.LOOPBACK_ONLY, "a", "b");
         var http = new HttpTestClient(cluster, "b");

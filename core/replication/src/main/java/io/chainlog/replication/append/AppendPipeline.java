@@ -10,6 +10,7 @@ import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DroppedAppends.Stage;
 import io.chainlog.replication.Ticks;
 import io.chainlog.replication.chain.MemberRole;
+import io.chainlog.replication.metrics.AppendStageTimer;
 import io.chainlog.replication.metrics.AppendTimer;
 import java.util.List;
 import java.util.OptionalLong;
@@ -36,6 +37,7 @@ public final class AppendPipeline {
   private final AdmissionQueue waiting = new AdmissionQueue();
   private final ClientQueues clientQueues;
   private final AppendTimer timer;
+  private final AppendStageTimer stageTimer;
   private final ActivityCounter.User activity = new ActivityCounter.User();
 
   private MemberRole role;
@@ -60,6 +62,11 @@ public final class AppendPipeline {
     this.timer =
         new AppendTimer(
             services.latencies().append(),
+            services.scheduler()::getMonotonicNanos,
+            sequencer.getEntries().getEndOffset());
+    this.stageTimer =
+        new AppendStageTimer(
+            services.latencies(),
             services.scheduler()::getMonotonicNanos,
             sequencer.getEntries().getEndOffset());
     this.admission = new AppendAdmission(services, sequencer);
@@ -121,7 +128,7 @@ public final class AppendPipeline {
         && !clientQueues.isClientQueued(append)
         && admission.admitAppend(connection, append, null, null, OptionalLong.empty(), isDiskFull())
             == AppendAdmission.Outcome.FINISHED) {
-      timer.recordAdmission(sequencer.getEntries().getEndOffset(), timer.readArrivalNanos());
+      recordAdmission(timer.readArrivalNanos());
       return;
     }
     long nowNanos = services.scheduler().getMonotonicNanos();
@@ -212,6 +219,15 @@ public final class AppendPipeline {
       sequencer.sealBatch();
       sealNanos = services.scheduler().getMonotonicNanos();
     }
+    stageTimer.recordProgress(
+        services.log().getEndOffset(),
+        services.log().getDurablePosition().offset(),
+        sequencer.getEntries().getFirstOffset());
+  }
+
+  private void recordAdmission(long arrivalNanos) {
+    timer.recordAdmission(sequencer.getEntries().getEndOffset(), arrivalNanos);
+    stageTimer.recordAdmission(sequencer.getEntries().getEndOffset(), arrivalNanos);
   }
 
   /** A stalled disk must not keep batches from the other members, whose progress exposes it. */
@@ -288,7 +304,7 @@ public final class AppendPipeline {
             held.highestId,
             isDiskFull());
     if (outcome == AppendAdmission.Outcome.FINISHED) {
-      timer.recordAdmission(sequencer.getEntries().getEndOffset(), held.arrivalNanos);
+      recordAdmission(held.arrivalNanos);
       releaseAppend(held);
       if ((held.ownLookup instanceof AppendLookup.Found
               || held.ownLookup instanceof AppendLookup.Expired)

@@ -10,9 +10,7 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
@@ -24,8 +22,7 @@ public final class MetricSet {
 
   private final Map<String, GaugeSnapshot.Builder> gauges = new LinkedHashMap<>();
   private final Map<String, CounterSnapshot.Builder> counters = new LinkedHashMap<>();
-
-  private final List<HistogramSnapshot> histograms = new ArrayList<>();
+  private final Map<String, HistogramSnapshot.Builder> histograms = new LinkedHashMap<>();
 
   public void addGauge(String name, String help, Number value, String... labels) {
     gauges
@@ -62,21 +59,19 @@ public final class MetricSet {
 
   /** {@code counts} are not cumulative, and the last of {@code upperBounds} is infinite. */
   public void addHistogram(
-      String name, String help, double[] upperBounds, long[] counts, double sum) {
-    histograms.add(
-        HistogramSnapshot.builder()
-            .name(PREFIX + name)
-            .help(help)
-            .dataPoint(
-                HistogramDataPointSnapshot.builder()
-                    .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBounds, counts))
-                    .sum(sum)
-                    .build())
-            .build());
+      String name, String help, double[] upperBounds, long[] counts, double sum, String... labels) {
+    histograms
+        .computeIfAbsent(name, _ -> HistogramSnapshot.builder().name(PREFIX + name).help(help))
+        .dataPoint(
+            HistogramDataPointSnapshot.builder()
+                .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBounds, counts))
+                .labels(Labels.of(labels))
+                .sum(sum)
+                .build());
   }
 
   void addSnapshotsTo(MetricSnapshots.Builder snapshots) {
-    histograms.forEach(snapshots::metricSnapshot);
+    histograms.values().forEach(histogram -> snapshots.metricSnapshot(histogram.build()));
     gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
     counters.values().forEach(counter -> snapshots.metricSnapshot(counter.build()));
   }

@@ -226,11 +226,13 @@ final class ClientChannel implements ClientConnection {
       int byteCount = buffer.readableBytes();
       var _ = channel.writeAndFlush(buffer, channel.voidPromise());
       loop.getResponseBudget().recordResponse(this, byteCount);
+      loop.getMetrics().recordWrite();
     }
   }
 
   private void sendHeldAcknowledgement() {
     holdsAcknowledgement = false;
+    loop.getMetrics().recordWrite();
     ByteBuf remainder =
         loop.getDirectSender()
             .sendAcknowledgement(

@@ -33,6 +33,7 @@ public final class ClientListener {
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final ClientDrainer drainer = new ClientDrainer();
+  private final ClientLoopMetrics metrics = new ClientLoopMetrics();
 
   /** {@code backends} returns the core that serves each of {@code nodeLoops}. */
   public ClientListener(
@@ -66,7 +67,8 @@ public final class ClientListener {
                             nodeLoops.size(),
                             /* hasSyncs= */ port.role() == CertificateRole.MEMBER,
                             System.nanoTime()),
-                        barrier))
+                        barrier,
+                        metrics))
             .toList();
   }
 
@@ -78,6 +80,10 @@ public final class ClientListener {
             port.address(), port.handshakeGroup(), port.handshakeGroup(), this::initializeChannel)
         .pipeline()
         .addFirst(new ConnectionLimiter());
+  }
+
+  public ClientLoopMetrics getMetrics() {
+    return metrics;
   }
 
   public ClientDrainer getDrainer() {

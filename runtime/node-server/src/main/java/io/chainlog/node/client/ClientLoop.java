@@ -38,6 +38,7 @@ final class ClientLoop {
   private final TransitBudget transitBudget;
   private final RequestHandoff requests;
   private final RoundPacer pacer;
+  private final ClientLoopMetrics metrics;
   private final RoundBarrier.Participant barrier;
   private final Queue<ResponseChunk> pendingResponses = new ConcurrentLinkedQueue<>();
 
@@ -74,8 +75,9 @@ final class ClientLoop {
       InputBudget inputBudget,
       ResponseBudget responseBudget,
       RoundPacer pacer,
-      RoundBarrier barrier) {
-
+      RoundBarrier barrier,
+      ClientLoopMetrics metrics) {
+    this.metrics = metrics;
     this.coreLoop = dispatcher.getBackend().getCoreLoop();
     this.refusals = port.refusals();
     this.loop = loop;
@@ -85,7 +87,8 @@ final class ClientLoop {
     this.responseBudget = responseBudget;
     this.pacer = pacer;
     this.requests =
-        new RequestHandoff(coreLoop, dispatcher, /* runsOnCoreLoop= */ coreLoop.equals(loop));
+        new RequestHandoff(
+            coreLoop, dispatcher, metrics, /* runsOnCoreLoop= */ coreLoop.equals(loop));
     this.barrier = barrier.addParticipant(requests::notifyCore);
     this.sessionChecker = new SessionChecker(port, loop);
   }
@@ -175,6 +178,10 @@ final class ClientLoop {
     refusals.recordEvent(code);
   }
 
+  ClientLoopMetrics getMetrics() {
+    return metrics;
+  }
+
   RoundPacer getPacer() {
     return pacer;
   }
@@ -210,7 +217,7 @@ final class ClientLoop {
    */
   private void encodeResponses() {
     for (ResponseChunk chunk; (chunk = pendingResponses.poll()) != null; ) {
-      chunk.encodeResponses();
+      chunk.encodeResponses(metrics);
     }
   }
 

@@ -28,6 +28,9 @@ final class RequestChunk {
   private final @Nullable Runnable[] actions = new Runnable[MAX_EVENT_COUNT];
   private int eventCount;
 
+  /** When the first event was read. It belongs to the {@link RequestHandoff}. */
+  long openNanos;
+
   /** The bytes of all frames, including those that were decoded for {@code actions}. */
   private int usedBytes;
 

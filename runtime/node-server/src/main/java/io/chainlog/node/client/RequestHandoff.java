@@ -22,6 +22,7 @@ final class RequestHandoff {
 
   private final NodeLoop coreLoop;
   private final RequestDispatcher dispatcher;
+  private final ClientLoopMetrics metrics;
   private final boolean runsOnCoreLoop;
   private final Semaphore chunkPermits = new Semaphore(CHUNK_COUNT);
   private final Deque<RequestChunk> freeChunks = new ConcurrentLinkedDeque<>();
@@ -32,7 +33,12 @@ final class RequestHandoff {
   /** Confined to the core loop. */
   private final AppendView appendView = new AppendView();
 
-  RequestHandoff(NodeLoop coreLoop, RequestDispatcher dispatcher, boolean runsOnCoreLoop) {
+  RequestHandoff(
+      NodeLoop coreLoop,
+      RequestDispatcher dispatcher,
+      ClientLoopMetrics metrics,
+      boolean runsOnCoreLoop) {
+    this.metrics = metrics;
     this.coreLoop = coreLoop;
     this.runsOnCoreLoop = runsOnCoreLoop;
     this.dispatcher = dispatcher;
@@ -44,8 +50,10 @@ final class RequestHandoff {
 
   RequestChunk openChunk(int frameBytes) {
     if (openChunk == null) {
+      long nowNanos = System.nanoTime();
       acquirePermits(countPermits(frameBytes));
       openChunk = Objects.requireNonNullElseGet(freeChunks.pollFirst(), RequestChunk::new);
+      openChunk.openNanos = nowNanos;
     }
     return openChunk;
   }
@@ -82,7 +90,9 @@ final class RequestHandoff {
 
   private void dispatchChunk(RequestChunk chunk) {
     int byteCount = chunk.getUsedBytes();
+    long waitNanos = System.nanoTime() - chunk.openNanos;
     int eventCount = chunk.dispatchEvents(dispatcher, appendView);
+    metrics.recordDispatch(waitNanos, eventCount);
     if (!runsOnCoreLoop) {
       coreLoop.recordEntries(eventCount, byteCount);
     }

@@ -15,6 +15,7 @@ final class ResponseChunk {
   private @Nullable Response[] responses = new Response[INITIAL_CAPACITY];
 
   private long[] acknowledgements = new long[INITIAL_CAPACITY * ACKNOWLEDGEMENT_FIELD_COUNT];
+  private final long creationNanos = System.nanoTime();
   private int responseCount;
 
   void addResponse(ClientChannel channel, Response response) {
@@ -30,7 +31,7 @@ final class ResponseChunk {
   }
 
   /** Encodes each response into its connection's buffer. Runs on the client loop. */
-  void encodeResponses() {
+  void encodeResponses(ClientLoopMetrics metrics) {
     for (int index = 0; index < responseCount; index++) {
       Response response = responses[index];
       if (response != null) {
@@ -43,6 +44,7 @@ final class ResponseChunk {
             acknowledgements[fieldIndex + 2]);
       }
     }
+    metrics.recordResponses(System.nanoTime() - creationNanos, responseCount);
   }
 
   private int addSlot(ClientChannel channel) {

@@ -4,6 +4,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.peer.PeerHandshake.Purpose;
+import io.chainlog.http.monitoring.MetricSet;
 import io.chainlog.node.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +27,11 @@ public final class PeerSender {
 
   private final List<PeerLink> dirtyLinks = new ArrayList<>();
 
+  /** Each value has one element. */
+  private final Map<Class<?>, long[]> messageCounts = new HashMap<>();
+
+  private long writeCount;
+
   /** Confined to the copy loop. */
   private final Map<NodeIdentity, PeerLink> copyLinks = new HashMap<>();
 
@@ -40,6 +46,7 @@ public final class PeerSender {
   }
 
   public void sendMessage(NodeDescriptor target, Purpose purpose, PeerMessage message) {
+    messageCounts.computeIfAbsent(message.getClass(), _ -> new long[1])[0]++;
     if (purpose == Purpose.COPY) {
       runtime.copyLoop().execute(() -> sendCopyMessage(target, message));
       return;
@@ -71,7 +78,20 @@ public final class PeerSender {
       link.dirty = false;
       link.flushFrames();
     }
+    writeCount += dirtyLinks.size();
     dirtyLinks.clear();
+  }
+
+  public void addMetrics(MetricSet metrics) {
+    messageCounts.forEach(
+        (type, count) ->
+            metrics.addCounter(
+                "node_peer_messages",
+                "Messages sent to other nodes.",
+                count[0],
+                "type",
+                type.getSimpleName()));
+    metrics.addCounter("node_peer_writes", "Writes to other nodes, except for copies.", writeCount);
   }
 
   private @Nullable PeerLink findLink(NodeIdentity target, Purpose purpose) {

@@ -1,14 +1,17 @@
 package io.chainlog.node.runtime;
 
+import io.chainlog.http.monitoring.MetricSet;
 import io.chainlog.linux.BootClock;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.protocol.Scheduler;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,7 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
   /** Shared by all loops. Completes when they must stop: exceptionally after a failure. */
   private final CompletableFuture<Boolean> stopRequest;
 
+  private final AtomicLong iterationCount = new AtomicLong();
   private volatile @Nullable Thread thread;
 
   public NodeLoop(String threadName, long intervalNanos, CompletableFuture<Boolean> stopRequest) {
@@ -67,6 +71,23 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
   /** Counts entries toward the load at which iterations are paced. The caller is on this loop. */
   public void recordEntries(int entryCount, int byteCount) {
     pacer.recordEntries(entryCount, byteCount);
+  }
+
+  /** Any thread may call this. */
+  public void addMetrics(MetricSet metrics) {
+    Thread loopThread = thread;
+    long cpuNanos =
+        loopThread == null
+            ? 0
+            : ManagementFactory.getThreadMXBean().getThreadCpuTime(loopThread.threadId());
+    metrics.addCounter(
+        "node_loop_cpu_seconds",
+        "Processor time of a loop's thread.",
+        Math.max(0, cpuNanos) / 1e9,
+        "loop",
+        threadName);
+    metrics.addCounter(
+        "node_loop_iterations", "Iterations of a loop.", iterationCount.get(), "loop", threadName);
   }
 
   /** Stops the node. Any thread may call this. */
@@ -134,6 +155,7 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
     while (!stopRequest.isDone()) {
       runGuarded(handleInputs);
       runGuarded(flushOutput);
+      iterationCount.incrementAndGet();
       pacer.awaitNextIteration();
     }
     var _ = loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);

@@ -77,7 +77,8 @@ class ClientLoopTest {
           new InputBudget(1),
           new ResponseBudget(nodeUnsentBytes, NODE_LIMIT_BYTES, /* loopCount= */ 1024),
           new RoundPacer(0, 1, /* hasSyncs= */ true, 0),
-          new RoundBarrier());
+          new RoundBarrier(),
+          new ClientLoopMetrics());
   private final SocketChannel channel = EventLoops.createSocketChannel();
   private final ClientChannel client = new ClientChannel(channel, loop, SESSION);
   private Socket socket;
