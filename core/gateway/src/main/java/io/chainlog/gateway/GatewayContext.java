@@ -22,6 +22,13 @@ final class GatewayContext {
   /** The logs that have had an unanswered append since the last tick. Only they need the next. */
   final List<LogForwarder> activeLogs = new ArrayList<>();
 
+  final GatewayLatencies latencies = new GatewayLatencies();
+
+  /** The heads' answers since the driver last wrote to the devices, and the time of the first. */
+  long unwrittenAnswerCount;
+
+  long firstAnswerNanos;
+
   long appendCount;
   long repeatCount;
   long flushCount;
@@ -37,6 +44,13 @@ final class GatewayContext {
 
   long getNowNanos() {
     return scheduler.getMonotonicNanos();
+  }
+
+  void recordAnswer(long writeNanos, long nowNanos) {
+    latencies.node().recordDuration(nowNanos - writeNanos, 1);
+    if (unwrittenAnswerCount++ == 0) {
+      firstAnswerNanos = nowNanos;
+    }
   }
 
   /** All links that coalesce share this timer, after which the driver flushes the core. */

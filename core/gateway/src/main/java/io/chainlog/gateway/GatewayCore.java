@@ -105,7 +105,20 @@ public final class GatewayCore {
         context.flushCount,
         context.takeoverCount,
         context.heldBytes,
-        nodes.countUnreachableNodes());
+        nodes.countUnreachableNodes(),
+        new GatewayLatencies().addDurations(context.latencies));
+  }
+
+  /** The driver has written every response so far to its socket. */
+  public void handleResponsesWritten() {
+    if (context.unwrittenAnswerCount > 0) {
+      context
+          .latencies
+          .response()
+          .recordDuration(
+              context.getNowNanos() - context.firstAnswerNanos, context.unwrittenAnswerCount);
+      context.unwrittenAnswerCount = 0;
+    }
   }
 
   /** {@code append} is valid only during this call. */

@@ -16,4 +16,5 @@ public record GatewayCounts(
     long flushCount,
     long takeoverCount,
     long heldBytes,
-    int unreachableNodeCount) {}
+    int unreachableNodeCount,
+    GatewayLatencies latencies) {}

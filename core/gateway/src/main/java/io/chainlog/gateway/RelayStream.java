@@ -109,7 +109,7 @@ final class RelayStream {
     relayed.attemptId = head.getAppendLink().addHandler(relayed);
     inFlightBytes += relayed.getByteCount();
     log.getWindow(window).inFlightBytes += relayed.getByteCount();
-    head.getAppendLink().sendAppend(relayed.createAttempt(), relayed.getByteCount());
+    head.getAppendLink().sendAppend(relayed);
   }
 
   void handleResponse(RelayedAppend relayed, Response response) {
@@ -120,6 +120,9 @@ final class RelayStream {
                 new Response.Throttled(relayed.append.getCorrelationId(), throttled.delayMs()));
       }
       return;
+    }
+    if (relayed.wasWritten) {
+      context.recordAnswer(relayed.writeNanos, context.getNowNanos());
     }
     finishAttempt(relayed);
     relayed.hasUnresolvedAttempt |= response instanceof Response.OutcomeUnknown;

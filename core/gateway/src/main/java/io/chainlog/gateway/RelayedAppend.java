@@ -31,6 +31,11 @@ final class RelayedAppend implements Consumer<Response> {
 
   boolean wasSent;
 
+  /** Whether an attempt has left the buffer of a link, and when the last one did. */
+  boolean wasWritten;
+
+  long writeNanos;
+
   RelayedAppend(RelayStream stream, AppendView append, long arrivalNanos) {
     this.stream = stream;
     this.append = append.copyView();

@@ -2,7 +2,9 @@ package io.chainlog.gateway;
 
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -65,6 +67,7 @@ final class Uplink {
   private final String address;
   private final Owner owner;
   private final Map<Integer, Consumer<Response>> handlers = new HashMap<>();
+  private final List<RelayedAppend> bufferedAppends = new ArrayList<>();
 
   private @Nullable Connection connection;
   private boolean isReady;
@@ -90,7 +93,6 @@ final class Uplink {
   private boolean isFlushDue;
   private long flushNanos;
   private int unansweredAppendCount;
-  private int bufferedAppendCount;
   private long bufferedBytes;
 
   /** The correlation id of the append whose answer is being timed, or 0, and its write's time. */
@@ -194,12 +196,12 @@ final class Uplink {
     }
   }
 
-  void sendAppend(Request append, int byteCount) {
-    bufferRequest(append);
-    lastAppendId = append.correlationId();
+  void sendAppend(RelayedAppend append) {
+    bufferRequest(append.createAttempt());
+    lastAppendId = append.attemptId;
     unansweredAppendCount++;
-    bufferedAppendCount++;
-    bufferedBytes += byteCount;
+    bufferedAppends.add(append);
+    bufferedBytes += append.getByteCount();
   }
 
   /** Ends the wait for the answer to an append of the present connection. */
@@ -217,13 +219,13 @@ final class Uplink {
   /** Writes unless more appends may be coalesced, and returns whether nothing is buffered. */
   boolean flushIfDue(long nowNanos) {
     long intervalNanos =
-        bufferedAppendCount >= EFFICIENT_APPEND_COUNT
+        bufferedAppends.size() >= EFFICIENT_APPEND_COUNT
             ? MIN_FLUSH_INTERVAL_NANOS
             : Math.clamp(answerNanos / 2, MIN_FLUSH_INTERVAL_NANOS, MAX_FLUSH_INTERVAL_NANOS);
     long delayNanos = flushNanos + intervalNanos - nowNanos;
     if (isReady
         && !isFlushDue
-        && unansweredAppendCount > bufferedAppendCount
+        && unansweredAppendCount > bufferedAppends.size()
         && bufferedBytes < FLUSH_THRESHOLD_BYTES
         && delayNanos > 0) {
       context.scheduleFlush();
@@ -232,17 +234,26 @@ final class Uplink {
     if (isReady) {
       Objects.requireNonNull(connection).link.flush();
       context.flushCount++;
+      bufferedAppends.forEach(append -> recordWrite(append, nowNanos));
     }
-    if (timedAppendId == 0 && bufferedAppendCount > 0) {
+    if (timedAppendId == 0 && !bufferedAppends.isEmpty()) {
       timedAppendId = lastAppendId;
       timedAppendNanos = nowNanos;
     }
     flushNanos = nowNanos;
     isDirty = false;
     isFlushDue = false;
-    bufferedAppendCount = 0;
+    bufferedAppends.clear();
     bufferedBytes = 0;
     return true;
+  }
+
+  private void recordWrite(RelayedAppend append, long nowNanos) {
+    if (!append.wasWritten) {
+      context.latencies.queue().recordDuration(nowNanos - append.arrivalNanos, 1);
+    }
+    append.wasWritten = true;
+    append.writeNanos = nowNanos;
   }
 
   /** Starts to measure silence, unless a probe is pending or was sent within this tick. */

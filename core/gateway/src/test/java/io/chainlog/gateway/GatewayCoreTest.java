@@ -102,6 +102,22 @@ class GatewayCoreTest {
   }
 
   @Test
+  void timesEachStageOfAnAppend() {
+    submitAppend(device, "first", 0, 10);
+    cluster.scheduler.advanceMillis(1);
+    cluster.core.flushOutput();
+    cluster.runFor(7);
+    cluster.getHeadLink(0).acknowledgeAppends();
+    cluster.runFor(3);
+    cluster.core.handleResponsesWritten();
+
+    GatewayLatencies latencies = cluster.core.getCounts().latencies();
+    assertThat(latencies.queue().getSumSeconds()).isEqualTo(0.001);
+    assertThat(latencies.node().getSumSeconds()).isEqualTo(0.007);
+    assertThat(latencies.response().getSumSeconds()).isEqualTo(0.003);
+  }
+
+  @Test
   void sendsNoProbesForTheUsualTimeToAnAnswer() {
     ScriptedCluster.ScriptedLink link = cluster.getHeadLink(0);
     for (int round = 0; round < 40; round++) {

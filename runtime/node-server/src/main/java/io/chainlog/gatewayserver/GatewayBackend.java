@@ -13,6 +13,7 @@ import io.chainlog.protocol.Request;
 import io.chainlog.replication.AppendView;
 import io.chainlog.replication.ChainTable;
 import io.chainlog.replication.ClientConnection;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,9 @@ import java.util.function.Consumer;
 final class GatewayBackend implements ClientBackend {
   /** The unanswered appends of all loops take this fraction of the heap. */
   private static final int HELD_BYTES_HEAP_DIVISOR = 4;
+
+  /** {@code cpuNanos} is the processor time of the loop's thread. */
+  record Sample(GatewayCounts counts, long cpuNanos) {}
 
   private final NodeLoop loop;
   private final GatewayCore core;
@@ -53,8 +57,12 @@ final class GatewayBackend implements ClientBackend {
     loop.execute(() -> action.accept(core));
   }
 
-  CompletableFuture<GatewayCounts> fetchCounts() {
-    return CompletableFuture.supplyAsync(core::getCounts, loop);
+  CompletableFuture<Sample> fetchSample() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            new Sample(
+                core.getCounts(), ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime()),
+        loop);
   }
 
   @Override
@@ -94,5 +102,10 @@ final class GatewayBackend implements ClientBackend {
   @Override
   public void flushOutput() {
     core.flushOutput();
+  }
+
+  @Override
+  public void handleResponsesWritten() {
+    core.handleResponsesWritten();
   }
 }

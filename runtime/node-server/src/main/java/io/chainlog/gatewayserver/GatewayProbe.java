@@ -1,11 +1,13 @@
 package io.chainlog.gatewayserver;
 
 import io.chainlog.gateway.GatewayCounts;
+import io.chainlog.gateway.GatewayLatencies;
 import io.chainlog.http.monitoring.MetricSet;
 import io.chainlog.http.monitoring.ProcessProbe;
 import io.chainlog.node.client.ClientListener;
 import io.chainlog.node.client.ClientPort;
 import io.chainlog.replication.ChainTable;
+import io.chainlog.replication.metrics.LatencyHistogram;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -19,7 +21,7 @@ record GatewayProbe(
     implements ProcessProbe {
   @Override
   public CompletableFuture<String> findWaitReason() {
-    return fetchCounts().thenApplyAsync(_ -> control.findWaitReason(), control.getLoop());
+    return fetchSamples().thenApplyAsync(_ -> control.findWaitReason(), control.getLoop());
   }
 
   @Override
@@ -29,17 +31,18 @@ record GatewayProbe(
 
   @Override
   public CompletableFuture<MetricSet> collectMetrics() {
-    return fetchCounts().thenApplyAsync(this::createMetrics, control.getLoop());
+    return fetchSamples().thenApplyAsync(this::createMetrics, control.getLoop());
   }
 
-  private CompletableFuture<List<GatewayCounts>> fetchCounts() {
-    List<CompletableFuture<GatewayCounts>> counts =
-        control.getBackends().stream().map(GatewayBackend::fetchCounts).toList();
-    return CompletableFuture.allOf(counts.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> counts.stream().map(CompletableFuture::resultNow).toList());
+  private CompletableFuture<List<GatewayBackend.Sample>> fetchSamples() {
+    List<CompletableFuture<GatewayBackend.Sample>> samples =
+        control.getBackends().stream().map(GatewayBackend::fetchSample).toList();
+    return CompletableFuture.allOf(samples.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> samples.stream().map(CompletableFuture::resultNow).toList());
   }
 
-  private MetricSet createMetrics(List<GatewayCounts> counts) {
+  private MetricSet createMetrics(List<GatewayBackend.Sample> samples) {
+    List<GatewayCounts> counts = samples.stream().map(GatewayBackend.Sample::counts).toList();
     ChainTable table = control.getFollower().getTable();
     var metrics = new MetricSet();
     metrics.addGauge(
@@ -74,7 +77,46 @@ record GatewayProbe(
         "gateway_unreachable_nodes",
         "Members and standbys that do not answer the gateway.",
         counts.stream().mapToInt(GatewayCounts::unreachableNodeCount).max().orElse(0));
+    for (int index = 0; index < samples.size(); index++) {
+      metrics.addCounter(
+          "gateway_loop_cpu_seconds",
+          "Processor time of an event loop.",
+          samples.get(index).cpuNanos() / 1e9,
+          "loop",
+          Integer.toString(index));
+    }
+    addLatencies(metrics, counts);
     kafkaMetrics.accept(metrics);
     return metrics;
+  }
+
+  private static void addLatencies(MetricSet metrics, List<GatewayCounts> counts) {
+    var latencies = new GatewayLatencies();
+    counts.forEach(loopCounts -> latencies.addDurations(loopCounts.latencies()));
+    addHistogram(
+        metrics,
+        "gateway_queue_latency_seconds",
+        "Time from an append's arrival to its first write to a head.",
+        latencies.queue());
+    addHistogram(
+        metrics,
+        "gateway_node_latency_seconds",
+        "Time from an append's write to the head's answer.",
+        latencies.node());
+    addHistogram(
+        metrics,
+        "gateway_response_latency_seconds",
+        "Time from a head's answer to its write to the client.",
+        latencies.response());
+  }
+
+  private static void addHistogram(
+      MetricSet metrics, String name, String help, LatencyHistogram histogram) {
+    metrics.addHistogram(
+        name,
+        help,
+        LatencyHistogram.getBoundsSeconds(),
+        histogram.copyCounts(),
+        histogram.getSumSeconds());
   }
 }

@@ -134,7 +134,11 @@ final class GatewayIT {
       assertThat(httpOffsets).containsExactly(0L, 1L, 2L, 3L);
       assertThat(appendOverHttp(second, 0)).as("a retry at another gateway").isZero();
       assertThat(sendHttpRequest(first, adminToken, "/metrics", null).body())
-          .contains("chainlog_gateway_registered_gateways 2", "chainlog_gateway_appends_total");
+          .contains(
+              "chainlog_gateway_registered_gateways 2",
+              "chainlog_gateway_appends_total",
+              "chainlog_gateway_response_latency_seconds_count",
+              "chainlog_gateway_loop_cpu_seconds_total");
     }
   }
 

@@ -48,6 +48,11 @@ public final class LatencyHistogram {
     sumNanos += (double) Math.max(0, durationNanos) * count;
   }
 
+  public void addDurations(LatencyHistogram other) {
+    Arrays.setAll(counts, index -> counts[index] + other.counts[index]);
+    sumNanos += other.sumNanos;
+  }
+
   /** Returns the count of each bucket, not cumulative. */
   public long[] copyCounts() {
     return counts.clone();

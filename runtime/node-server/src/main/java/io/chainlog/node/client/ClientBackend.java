@@ -28,4 +28,7 @@ public interface ClientBackend {
 
   /** Follows each group of inputs, if the core runs on the client loop. */
   default void flushOutput() {}
+
+  /** Follows {@link #flushOutput}, once the loop has written the responses to their sockets. */
+  default void handleResponsesWritten() {}
 }

@@ -278,6 +278,9 @@ final class ClientLoop {
     }
     encodeResponses();
     flushChannels();
+    if (coreLoop.equals(loop)) {
+      dispatcher.getBackend().handleResponsesWritten();
+    }
   }
 
   private void flushChannels() {
