@@ -2,6 +2,7 @@ package io.chainlog.examples;
 
 import io.chainlog.client.LogName;
 import io.chainlog.client.ReadPosition;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -47,6 +48,7 @@ public final class BillingGroupMember implements ConsumerRebalanceListener {
         Map.of(
             "bootstrap.servers", arguments[0],
             "group.id", "billing",
+            "client.id", "billing-with-request-ids",
             "enable.auto.commit", "false",
             "auto.offset.reset", "none",
             "session.timeout.ms", "3000",
@@ -101,14 +103,21 @@ public final class BillingGroupMember implements ConsumerRebalanceListener {
   }
 
   /**
-   * A consumer does not see the sender's request id. Only the header {@code event-id} identifies an
-   * event that a restore has lost, and that its sender has appended again at another offset.
+   * Identifies an event that a restore has lost, and that its sender has appended again at another
+   * offset. The node adds the header {@code chainlog-request} because of this consumer's client id.
+   * A Kafka producer has other request ids after its restart, so it sets {@code event-id}.
    */
   private static String getEventId(ConsumerRecord<byte[], byte[]> record) {
-    Header header = record.headers().lastHeader("event-id");
-    return header == null || header.value() == null || header.value().length == 0
-        ? Long.toString(record.offset())
-        : "header:" + HexFormat.of().formatHex(header.value());
+    Header eventId = record.headers().lastHeader("event-id");
+    if (eventId != null && eventId.value() != null && eventId.value().length > 0) {
+      return "header:" + HexFormat.of().formatHex(eventId.value());
+    }
+    Header request = record.headers().lastHeader("chainlog-request");
+    if (request == null) {
+      throw new KafkaException(
+          "a record has no header chainlog-request, which needs release 1.2.0");
+    }
+    return new String(request.value(), StandardCharsets.UTF_8);
   }
 
   private void seekToLedgerOffset(TopicPartition partition) {

@@ -12,7 +12,6 @@ import io.chainlog.launcher.AdminClient;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalClusterOptions;
 import io.chainlog.protocol.Header;
-import io.chainlog.testkit.ExpectedFailure;
 import java.io.BufferedReader;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -123,7 +122,6 @@ class BillingReaderTest {
 
   @Test
   @Timeout(120)
-  @ExpectedFailure(bug = "kafka-reader-after-restore", message = "charges of one request")
   void billsALostAndRepeatedRequestOnceWithoutAHeader() throws Exception {
     NewEntry event = createEvent("scan-1").withHeaders(List.of()).withRequestId(1);
 

@@ -35,6 +35,12 @@ public final class Fetch {
   /** A request with a large minimum size reads its entries again at most this often. */
   private static final int REREAD_INTERVAL_MS = 50;
 
+  /**
+   * A consumer with this in its client id gets each record's request id as a header. Others get
+   * exactly the produced headers (journal/kafka-request-ids.md).
+   */
+  private static final String REQUEST_IDS_MARKER = "with-request-ids";
+
   private final ClusterAccess cluster;
   private final ChainlogClient client;
   private final MemoryGate memory;
@@ -137,7 +143,8 @@ public final class Fetch {
               && entries.getFirst().getPayloadLength() > maxBytes - recordBytes)) {
         recordBytes = Math.max(recordBytes, maxBytes);
       } else {
-        partition.addEntries(entries, maxBytes - recordBytes);
+        partition.addEntries(
+            entries, maxBytes - recordBytes, exchange.getClientId().contains(REQUEST_IDS_MARKER));
         recordBytes += partition.getRecordBytes();
       }
       partition.readAhead(entries);

@@ -256,7 +256,7 @@ final class PartitionFetch {
     return read.thenApply(ReadResult::entries);
   }
 
-  void addEntries(List<LogEntry> entries, int maxBytes) {
+  void addEntries(List<LogEntry> entries, int maxBytes, boolean addsRequestIds) {
     if (archiveRead != null) {
       var _ = retainedReads.takeRead(getPosition());
       archiveRead = null;
@@ -272,7 +272,7 @@ final class PartitionFetch {
     }
     MemoryRecords records =
         RecordEncoder.encodeRecords(
-            entries, leaderEpoch, Math.min(maxBytes, request.partitionMaxBytes()));
+            entries, leaderEpoch, Math.min(maxBytes, request.partitionMaxBytes()), addsRequestIds);
     response.setRecords(records);
     records.lastBatch().ifPresent(batch -> nextOffset = batch.nextOffset());
   }

@@ -1,9 +1,11 @@
 package io.chainlog.kafka.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.chainlog.client.LogEntry;
 import io.chainlog.protocol.EntryExtension;
+import io.chainlog.protocol.Header;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -21,10 +23,14 @@ final class RecordEncoder {
   /** More than the length fields and deltas of one record. */
   private static final int RECORD_OVERHEAD_BYTES = 20;
 
+  /** Its value is {@code CLIENT_ID/REQUEST_ID}. It follows the entry's own headers. */
+  private static final String REQUEST_HEADER = "chainlog-request";
+
   private RecordEncoder() {}
 
   /** Encodes the first entry, and the following ones until {@code maxBytes} is reached. */
-  static MemoryRecords encodeRecords(List<LogEntry> entries, int leaderEpoch, int maxBytes) {
+  static MemoryRecords encodeRecords(
+      List<LogEntry> entries, int leaderEpoch, int maxBytes, boolean addsRequestIds) {
     long expectedBytes =
         entries.stream().mapToLong(entry -> entry.getPayloadLength() + RECORD_OVERHEAD_BYTES).sum();
     var output =
@@ -37,7 +43,7 @@ final class RecordEncoder {
       LogEntry first = entries.get(index);
       try (MemoryRecordsBuilder batch = startBatch(output, first, leaderEpoch)) {
         do {
-          appendRecord(batch, entries.get(index++));
+          appendRecord(batch, entries.get(index++), addsRequestIds);
         } while (index < entries.size()
             && entries.get(index).getTimestampMs() == first.getTimestampMs()
             && getTimestampType(entries.get(index)) == getTimestampType(first)
@@ -101,14 +107,18 @@ final class RecordEncoder {
         Integer.MAX_VALUE);
   }
 
-  private static void appendRecord(MemoryRecordsBuilder batch, LogEntry entry) {
+  private static void appendRecord(
+      MemoryRecordsBuilder batch, LogEntry entry, boolean addsRequestId) {
     EntryExtension extension = entry.getExtension();
-    var headers = new RecordHeader[extension.headers().size()];
-    Arrays.setAll(
-        headers,
-        index ->
-            new RecordHeader(
-                extension.headers().get(index).name(), extension.headers().get(index).value()));
+    var headers = new RecordHeader[extension.headers().size() + (addsRequestId ? 1 : 0)];
+    int index = 0;
+    for (Header header : extension.headers()) {
+      headers[index++] = new RecordHeader(header.name(), header.value());
+    }
+    if (addsRequestId) {
+      String request = entry.getClientId() + "/" + entry.getRequestId();
+      headers[index] = new RecordHeader(REQUEST_HEADER, request.getBytes(UTF_8));
+    }
     batch.appendWithOffset(
         entry.getOffset(),
         getRecordTimestampMs(entry),

@@ -53,7 +53,8 @@ class RecordConversionTest {
     byte[] entries = convertBatch(MemoryRecords.withRecords(Compression.of(type).build(), RECORDS));
     List<LogEntry> stored = storeEntries(entries);
 
-    MemoryRecords fetched = RecordEncoder.encodeRecords(stored, 1, MAX_BYTES);
+    MemoryRecords fetched =
+        RecordEncoder.encodeRecords(stored, 1, MAX_BYTES, /* addsRequestIds= */ false);
 
     assertThat(fetched.records())
         .extracting(record -> new SimpleRecord(record))
@@ -61,7 +62,23 @@ class RecordConversionTest {
     assertThat(fetched.records())
         .extracting(record -> record.offset())
         .containsExactly(40L, 41L, 42L);
-    assertThat(RecordEncoder.encodeRecords(stored, 1, 1).records()).hasSize(1);
+    assertThat(RecordEncoder.encodeRecords(stored, 1, 1, /* addsRequestIds= */ false).records())
+        .hasSize(1);
+  }
+
+  @Test
+  void addsTheRequestIdAfterAProducedHeaderOfTheSameName() {
+    var produced = new RecordHeader("chainlog-request", "other/7".getBytes(UTF_8));
+    var record = new SimpleRecord(5, null, new byte[1], new RecordHeader[] {produced});
+    List<LogEntry> stored =
+        storeEntries(
+            convertBatch(MemoryRecords.withRecords(Compression.NONE, record, record, record)));
+
+    MemoryRecords fetched =
+        RecordEncoder.encodeRecords(stored, 1, MAX_BYTES, /* addsRequestIds= */ true);
+
+    assertThat(fetched.records().iterator().next().headers())
+        .containsExactly(produced, new RecordHeader("chainlog-request", "c/0".getBytes(UTF_8)));
   }
 
   @Test
@@ -71,7 +88,8 @@ class RecordConversionTest {
             Compression.NONE, RECORDS[0], new SimpleRecord(new byte[1]), RECORDS[2]);
 
     MemoryRecords fetched =
-        RecordEncoder.encodeRecords(storeEntries(convertBatch(records)), 1, MAX_BYTES);
+        RecordEncoder.encodeRecords(
+            storeEntries(convertBatch(records)), 1, MAX_BYTES, /* addsRequestIds= */ false);
 
     assertThat(fetched.records())
         .extracting(record -> record.timestamp())
