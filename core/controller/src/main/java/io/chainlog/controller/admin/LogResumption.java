@@ -89,7 +89,7 @@ final class LogResumption {
 
   private static @Nullable LogRecord trustRunningMembers(ChainView view) {
     LogEditor editor = view.log().editLog();
-    for (EpochRecord epoch : view.log().epochs()) {
+    for (EpochRecord epoch : listEpochsToTrust(view)) {
       Optional<ReplicaView> member = selectMember(view, epoch);
       if (member.isEmpty()) {
         return null;
@@ -97,6 +97,17 @@ final class LogResumption {
       editor.trustProcess(member.get().getIdentity());
     }
     return editor.buildLog();
+  }
+
+  /** The witnesses of an adoption need no trust while a replica has the end that it chose. */
+  private static List<EpochRecord> listEpochsToTrust(ChainView view) {
+    var recovery = new RecoveryPlanner(view);
+    List<EpochRecord> epochs = view.log().epochs();
+    return epochs.stream()
+        .filter(
+            epoch ->
+                epoch.equals(epochs.getLast()) || recovery.listHoldersOfAdoptedEnd(epoch).isEmpty())
+        .toList();
   }
 
   /** Prefers a process that the epoch names, because it needs no trust. */
@@ -119,7 +130,7 @@ final class LogResumption {
 
   private static String formatEffect(ChainView view) {
     List<NodeIdentity> trusted =
-        view.log().epochs().stream()
+        listEpochsToTrust(view).stream()
             .map(epoch -> selectMember(view, epoch).orElseThrow().getIdentity())
             .distinct()
             .toList();

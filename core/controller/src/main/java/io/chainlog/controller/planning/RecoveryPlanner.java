@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,7 +172,11 @@ public final class RecoveryPlanner {
             .filter(this::isUnproven)
             .mapToLong(replica -> createReport(replica).commitOffset())
             .reduce(view.recordedCommitOffset(), Math::max);
-    List<EpochRecord> epochs = view.log().epochs().stream().map(this::nameSuccessors).toList();
+    List<EpochRecord> epochs =
+        view.log().epochs().stream()
+            .map(this::nameSuccessors)
+            .map(this::addHoldersOfAdoptedEnd)
+            .toList();
     List<CoverageRule.Report> reports =
         reporters.stream()
             .filter(isIncluded)
@@ -218,6 +223,28 @@ public final class RecoveryPlanner {
                       : member;
                 })
             .toList());
+  }
+
+  /**
+   * Returns the reporters at or past the position that an adoption chose in {@code epoch}. Such a
+   * log has all that the adoption's witnesses had committed, whatever happened to their disks.
+   */
+  public List<NodeIdentity> listHoldersOfAdoptedEnd(EpochRecord epoch) {
+    return view.log().dataLosses().stream()
+        .filter(loss -> loss.epoch() == epoch.epoch() && !loss.witnessIncarnations().isEmpty())
+        .flatMap(
+            loss ->
+                reporters.stream()
+                    .filter(replica -> !isUnproven(replica))
+                    .filter(replica -> !getPosition(replica).isBefore(loss.resumePosition())))
+        .map(ReplicaView::getIdentity)
+        .toList();
+  }
+
+  private EpochRecord addHoldersOfAdoptedEnd(EpochRecord epoch) {
+    return new EpochRecord(
+        epoch.epoch(),
+        Stream.concat(epoch.members().stream(), listHoldersOfAdoptedEnd(epoch).stream()).toList());
   }
 
   private Change.@Nullable PutLog planEpoch(LogPosition position) {
