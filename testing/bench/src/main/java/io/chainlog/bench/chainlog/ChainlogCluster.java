@@ -101,7 +101,8 @@ final class ChainlogCluster implements TargetCluster {
             "topic %s is not whole after %d s"
                 .formatted(endpoint.topic(), SETUP_TIMEOUT.toSeconds()));
       }
-      Thread.sleep(200);
+      // All shards poll the same controller.
+      Thread.sleep(Math.max(200, 30L * shard.count()));
       status = admin.fetchStatus();
     }
     if (size.gateways() > 0) {

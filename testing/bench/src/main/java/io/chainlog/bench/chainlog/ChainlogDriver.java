@@ -51,6 +51,7 @@ public final class ChainlogDriver implements Driver {
 
   private final ClientRuntime runtime;
   private final ClientOptions appenderOptions;
+  private final boolean usesGateways;
   private final String topic;
 
   /** By log, the entries that precede the run, which sees offsets relative to them. */
@@ -66,6 +67,7 @@ public final class ChainlogDriver implements Driver {
             .mapToLong(Long::parseLong)
             .toArray();
     this.runtime = ClientRuntime.start(createLoadOptions(endpoint, threadCount));
+    this.usesGateways = endpoint.settings().containsKey(GATEWAY_BOOTSTRAP);
     String appenderBootstrap =
         endpoint.settings().getOrDefault(GATEWAY_BOOTSTRAP, endpoint.bootstrap());
     this.appenderOptions =
@@ -170,8 +172,10 @@ public final class ChainlogDriver implements Driver {
 
     @Override
     public CompletableFuture<?> connectLogs(int[] logs) {
+      // One connection to a gateway serves all logs.
       return CompletableFuture.allOf(
           Arrays.stream(logs)
+              .limit(usesGateways ? 1 : logs.length)
               .mapToObj(log -> client.connectToHead(getLogName(log)))
               .toArray(CompletableFuture[]::new));
     }

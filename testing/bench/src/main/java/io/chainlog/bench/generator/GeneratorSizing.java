@@ -45,6 +45,9 @@ record GeneratorSizing(
   private static final int BYTES_PER_CONNECTION = 10_000;
   private static final int BYTES_PER_TLS_CONNECTION = 40_000;
 
+  /** A client's route to a log, and the stream of its first id. */
+  private static final int BYTES_PER_CLIENT_LOG = 600;
+
   /** About two seconds of garbage, so that the collector runs rarely and never stalls a thread. */
   private static final int HEAP_BYTES_PER_APPEND_PER_S = 7000;
 
@@ -54,10 +57,14 @@ record GeneratorSizing(
     int coreCount = Runtime.getRuntime().availableProcessors();
     // One of several shards has a machine of its own.
     int maxThreadCount = Math.max(1, shard.count() > 1 ? coreCount - 1 : coreCount / 2);
-    // A head and two followers for each log, and a node for route queries.
+    // A gateway and its spare, or a head and two followers for each log; and one for route queries.
     long connectionsPerClient =
-        Math.min(3 * workload.clients().logsPerClient(), workload.cluster().nodes()) + 1L;
-    long connectionCount = Math.max(1, plan.listShardClients().length) * connectionsPerClient;
+        1L
+            + (workload.cluster().gateways() > 0
+                ? 2
+                : Math.min(3 * workload.clients().logsPerClient(), workload.cluster().nodes()));
+    int clientCount = Math.max(1, plan.listShardClients().length);
+    long connectionCount = clientCount * connectionsPerClient;
     int processCount = (int) Math.ceilDiv(connectionCount, findDescriptorLimit() * 4 / 5);
 
     double ratePerS = findPeakRate(workload) / shard.count();
@@ -74,6 +81,7 @@ record GeneratorSizing(
     double sharedHeapBytes =
         ratePerS * HEAP_BYTES_PER_APPEND_PER_S
             + workload.estimateEntryCount() / shard.count() * HISTORY_BYTES_PER_APPEND
+            + (double) clientCount * workload.clients().logsPerClient() * BYTES_PER_CLIENT_LOG
             + (double) connectionCount
                 * (workload.cluster().tls() ? BYTES_PER_TLS_CONNECTION : BYTES_PER_CONNECTION);
     long heapMib = (long) (BASE_HEAP_BYTES + sharedHeapBytes / processCount) >> 20;

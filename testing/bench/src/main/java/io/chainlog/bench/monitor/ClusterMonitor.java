@@ -25,6 +25,9 @@ public final class ClusterMonitor implements AutoCloseable {
 
   private static final long FAST_INTERVAL_NANOS = 40_000_000;
 
+  /** A status describes every log, so the polls of a large topic would load the controller. */
+  private static final long INTERVAL_NANOS_PER_LOG = 500_000;
+
   /** A process may still be removed this long after its fault, for example while it restarts. */
   private static final long REMOVAL_GRACE_NANOS = 3_000_000_000L;
 
@@ -157,7 +160,9 @@ public final class ClusterMonitor implements AutoCloseable {
     long pollNanos = clock.getTimeNanos();
     int failureCount = 0;
     while (!Thread.currentThread().isInterrupted()) {
-      LockSupport.parkNanos(FAST_INTERVAL_NANOS);
+      LockSupport.parkNanos(
+          Math.clamp(
+              timelines.size() * INTERVAL_NANOS_PER_LOG, FAST_INTERVAL_NANOS, SLOW_INTERVAL_NANOS));
       long nowNanos = clock.getTimeNanos();
       if (failureCount > 0
           || nowNanos < fastUntilNanos.get()

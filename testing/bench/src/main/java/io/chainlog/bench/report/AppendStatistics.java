@@ -54,6 +54,7 @@ public final class AppendStatistics {
     second.appends.recordNanos(latencyNanos);
     measurements.longWaits.recordAppend(log, intendedNanos, latencyNanos);
     measurements.getLogAppends(phaseIndex, log).recordNanos(latencyNanos);
+    measurements.addLogAppendCount(phaseIndex, log, 1);
     if (!appends.isAcknowledged(index)) {
       phase.unacknowledgedCount++;
       second.unacknowledgedCount++;

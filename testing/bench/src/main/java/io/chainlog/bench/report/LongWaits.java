@@ -3,6 +3,7 @@ package io.chainlog.bench.report;
 import java.io.Serializable;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Locates long waits by log and by the tenth of a second in which their appends were due. */
@@ -35,6 +36,11 @@ public final class LongWaits implements Serializable {
 
   void addWaits(LongWaits other) {
     other.episodes.forEach((key, episode) -> episodes.merge(key, episode, Episode::mergeEpisode));
+  }
+
+  /** An episode among the worst of all shards is among the worst of the shard with its maximum. */
+  void retainWorstEpisodes() {
+    episodes.values().retainAll(Set.copyOf(selectWorstEpisodes()));
   }
 
   /** Returns the worst episodes in order of time. */

@@ -9,6 +9,9 @@ public final class Measurements implements Serializable {
   private static final long serialVersionUID = 1;
   private static final long SECOND_NANOS = 1_000_000_000;
 
+  /** The histograms of single logs in one phase that all shards' results may hold together. */
+  private static final int MAX_LOG_HISTOGRAM_COUNT = 8192;
+
   /** By phase index. */
   public TreeMap<Integer, Interval> phases = new TreeMap<>();
 
@@ -24,8 +27,11 @@ public final class Measurements implements Serializable {
   /** By fault index, those of {@link #affectedAppends} that went to log 0. */
   public TreeMap<Integer, Latencies> busiestLogAppends = new TreeMap<>();
 
-  /** By phase index and log. */
+  /** By phase index and log. After {@link #limitSize} it may hold only a sample of the logs. */
   public TreeMap<Integer, Map<Integer, Latencies>> logAppends = new TreeMap<>();
+
+  /** By phase index and log, for all logs. */
+  public TreeMap<Integer, Map<Integer, Long>> logAppendCounts = new TreeMap<>();
 
   public LongWaits longWaits = new LongWaits();
 
@@ -55,6 +61,21 @@ public final class Measurements implements Serializable {
         .computeIfAbsent(log, _ -> Latencies.createHistogram());
   }
 
+  void addLogAppendCount(int phaseIndex, int log, long appendCount) {
+    logAppendCounts
+        .computeIfAbsent(phaseIndex, _ -> new TreeMap<>())
+        .merge(log, appendCount, Long::sum);
+  }
+
+  /**
+   * Keeps the worst long waits, and the histograms of the same evenly spaced logs in each shard.
+   */
+  public void limitSize(int logCount, int shardCount) {
+    int logStride = Math.ceilDiv(logCount * shardCount, MAX_LOG_HISTOGRAM_COUNT);
+    logAppends.values().forEach(logs -> logs.keySet().removeIf(log -> log % logStride != 0));
+    longWaits.retainWorstEpisodes();
+  }
+
   public long countUnacknowledged() {
     return phases.values().stream().mapToLong(phase -> phase.unacknowledgedCount).sum();
   }
@@ -72,5 +93,7 @@ public final class Measurements implements Serializable {
     other.logAppends.forEach(
         (index, logs) ->
             logs.forEach((log, appends) -> getLogAppends(index, log).addSamples(appends)));
+    other.logAppendCounts.forEach(
+        (index, logs) -> logs.forEach((log, count) -> addLogAppendCount(index, log, count)));
   }
 }

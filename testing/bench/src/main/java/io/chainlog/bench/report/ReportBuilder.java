@@ -121,10 +121,10 @@ public final class ReportBuilder {
             .sorted()
             .toArray();
     double shortChainAppendCount =
-        logAppends.entrySet().stream()
+        total.logAppendCounts.getOrDefault(index, Map.of()).entrySet().stream()
             .mapToDouble(
                 log ->
-                    log.getValue().getCount()
+                    log.getValue()
                         * ShortChainTime.computeFraction(
                             first.events(), log.getKey(), workload.cluster().chainLength(), phase))
             .sum();

@@ -244,6 +244,7 @@ public final class BenchRun {
           .map(worker -> statistics.measureAppends(worker.getAppends()))
           .forEachOrdered(measurements::addMeasurements);
     }
+    measurements.limitSize(workload.cluster().logs(), options.shard().count());
   }
 
   private void findUnexpectedExits(TargetCluster cluster, ProcessFaultInjector injector) {

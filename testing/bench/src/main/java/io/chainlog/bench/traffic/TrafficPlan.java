@@ -27,6 +27,8 @@ public final class TrafficPlan {
   private final Workload workload;
   private final Shard shard;
 
+  private final double[] clientWeights;
+
   /** A pair's share is its client's weight times this factor of its log. */
   private final double[] logFactors;
 
@@ -39,6 +41,10 @@ public final class TrafficPlan {
   public TrafficPlan(Workload workload, Shard shard) {
     this.workload = workload;
     this.shard = shard;
+    this.clientWeights =
+        IntStream.range(0, workload.clients().count())
+            .mapToDouble(client -> computeZipfWeight(client, workload.clients().skew()))
+            .toArray();
     this.logFactors = computeLogFactors();
     int clientCount = workload.clients().count();
     double[] shares = IntStream.range(0, clientCount).mapToDouble(this::getClientShare).toArray();
@@ -70,7 +76,7 @@ public final class TrafficPlan {
 
   /** Returns the share of the whole rate that goes from a client to one of its logs. */
   public double getShare(int clientIndex, int log) {
-    return computeZipfWeight(clientIndex, workload.clients().skew()) * logFactors[log];
+    return clientWeights[clientIndex] * logFactors[log];
   }
 
   /** Returns the clients of one of this shard's {@code workerCount} workers. */
@@ -189,19 +195,19 @@ public final class TrafficPlan {
   }
 
   private double[] computeLogFactors() {
-    var clientWeights = new double[workload.cluster().logs()];
+    var logClientWeights = new double[workload.cluster().logs()];
     for (int client = 0; client < workload.clients().count(); client++) {
-      double weight = computeZipfWeight(client, workload.clients().skew());
       for (int log : listLogs(client)) {
-        clientWeights[log] += weight;
+        logClientWeights[log] += clientWeights[client];
       }
     }
-    var factors = new double[clientWeights.length];
+    var factors = new double[logClientWeights.length];
     Arrays.setAll(
-        factors, log -> clientWeights[log] == 0 ? 0 : computeZipfWeight(log, workload.logSkew()));
+        factors,
+        log -> logClientWeights[log] == 0 ? 0 : computeZipfWeight(log, workload.logSkew()));
     double totalWeight = Arrays.stream(factors).sum();
     Arrays.setAll(
-        factors, log -> factors[log] == 0 ? 0 : factors[log] / totalWeight / clientWeights[log]);
+        factors, log -> factors[log] == 0 ? 0 : factors[log] / totalWeight / logClientWeights[log]);
     return factors;
   }
 

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.chainlog.bench.workload.Workload;
 import io.chainlog.bench.workload.WorkloadParser;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -79,6 +82,24 @@ class TrafficTest {
     assertThat(shares[0]).isLessThan(shares[1]);
     assertThat(shares[1]).isLessThan(shares[15]);
     assertThat(Arrays.stream(shares).max().orElseThrow()).isLessThan(1.2 / 16);
+  }
+
+  @Test
+  void balancesTheShardsOfTheNextSize() throws IOException {
+    Workload workload =
+        WorkloadParser.parseWorkload(Files.readString(Path.of("workloads/next-size.json")));
+    int shardCount = 100;
+    var plan = new TrafficPlan(workload, new Shard(0, shardCount));
+    var appendShares = new double[shardCount];
+    var readShares = new double[shardCount];
+    for (int client = 0; client < workload.clients().count(); client++) {
+      for (int log : plan.listLogs(client)) {
+        appendShares[plan.findShardIndex(client)] += plan.getShare(client, log);
+        readShares[plan.getShard().findOwnerIndex(log)] += plan.getShare(client, log);
+      }
+    }
+    assertThat(Arrays.stream(appendShares).max().orElseThrow()).isLessThan(1.1 / shardCount);
+    assertThat(Arrays.stream(readShares).max().orElseThrow()).isLessThan(2.0 / shardCount);
   }
 
   @Test
