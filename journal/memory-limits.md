@@ -54,3 +54,14 @@ and 337, 378 and 363/s after, alternating on 24 vCPUs and ext4. Only the first r
 The first two shrink in proportion on a heap below 512 MiB. Each also has a reserve of 1/64 of the heap for logs that use less than
 64 KiB, so a log that cannot commit does not stop the others. A client that waits for a lookup holds at most a third of its log's
 held appends. The held appends of a closed connection are dropped.
+
+## One pool class
+
+Five classes counted bytes against a limit, and three closed stalled connections, after 3, 4 and 5 s. `MemoryPool` is now the only counter and wait queue, and replaces `ByteBudget`, `MemoryGate` and `TransitBudget`.
+The Kafka port uses the HTTP port's `OutputBudget`, and no longer slices each response to observe its progress. Both directions have one timeout of 4 s. That is only about 10 lines less.
+
+| Not merged | Reason |
+| --- | --- |
+| One limit for all ports | The stalled readers of one port would make the others wait for 4 s. |
+| `ResponseBudget`'s rule, which closes the native connections with the most unsent bytes at once | An acknowledgement cannot wait for memory. With the rule of the other ports, stalled readers would pause every subscription for 4 s. It counts in a `MemoryPool`. |
+| `BodyBudget` | Its waiters proceed out of order, by destination. |

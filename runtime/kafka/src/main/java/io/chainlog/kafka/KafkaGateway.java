@@ -2,6 +2,7 @@ package io.chainlog.kafka;
 
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.cluster.memory.MemoryBudget;
+import io.chainlog.cluster.memory.MemoryPool;
 import io.chainlog.kafka.admin.ConfigApis;
 import io.chainlog.kafka.admin.DeleteRecordsApi;
 import io.chainlog.kafka.admin.MetadataApi;
@@ -22,7 +23,6 @@ import io.chainlog.kafka.group.OffsetApis;
 import io.chainlog.kafka.server.ApiTable;
 import io.chainlog.kafka.server.KafkaListener;
 import io.chainlog.kafka.server.KafkaMetrics;
-import io.chainlog.kafka.server.MemoryGate;
 import io.chainlog.kafka.server.ProduceScheduler;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.security.SecurityContext;
@@ -75,8 +75,8 @@ public final class KafkaGateway implements AutoCloseable {
   private final KafkaConfig config;
   private final ClusterAccess cluster;
   private final TopicAdmin.CallerRelay adminRelay;
-  private final MemoryGate produceMemory;
-  private final MemoryGate fetchMemory;
+  private final MemoryPool produceMemory;
+  private final MemoryPool fetchMemory;
   private final RetainedReads retainedReads;
 
   public KafkaGateway(
@@ -88,8 +88,8 @@ public final class KafkaGateway implements AutoCloseable {
     this.config = config;
     this.cluster = new ClusterAccess(group.next(), clientSupplier, viewSupplier);
     long heapBytes = MemoryBudget.getProcessBudget().getBytes(MemoryBudget.Part.KAFKA);
-    produceMemory = new MemoryGate(Math.min(heapBytes / 2, MAX_PRODUCE_MEMORY_BYTES));
-    fetchMemory = new MemoryGate(heapBytes / 2);
+    produceMemory = new MemoryPool(Math.min(heapBytes / 2, MAX_PRODUCE_MEMORY_BYTES));
+    fetchMemory = new MemoryPool(heapBytes / 2);
     retainedReads = new RetainedReads(cluster, heapBytes / 2);
   }
 

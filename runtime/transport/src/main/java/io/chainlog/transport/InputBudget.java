@@ -1,10 +1,9 @@
 package io.chainlog.transport;
 
-import io.chainlog.cluster.memory.ByteBudget;
+import io.chainlog.cluster.memory.MemoryPool;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,7 @@ public final class InputBudget {
   private static final int MAX_SMALL_MESSAGE_BYTES = 128 << 10;
 
   /** While connections wait, a sender must deliver {@code MIN_PROGRESS_BYTES} in this time. */
-  static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  static final long STALL_TIMEOUT_NANOS = OutputBudget.STALL_TIMEOUT_NANOS;
 
   private static final int MIN_PROGRESS_BYTES = 4 << 10;
 
@@ -32,15 +31,15 @@ public final class InputBudget {
   }
 
   private final long unreservedLimitBytes;
-  private final ByteBudget smallReservations;
-  private final ByteBudget largeReservations;
+  private final MemoryPool smallReservations;
+  private final MemoryPool largeReservations;
   private final Set<Account> accounts = new LinkedHashSet<>();
   private long unreservedBytes;
 
   public InputBudget(long limitBytes) {
     unreservedLimitBytes = limitBytes / 2;
-    smallReservations = new ByteBudget(limitBytes / 8);
-    largeReservations = new ByteBudget(limitBytes / 8 * 3);
+    smallReservations = new MemoryPool(limitBytes / 8);
+    largeReservations = new MemoryPool(limitBytes / 8 * 3);
   }
 
   public Account openAccount(Receiver receiver) {
@@ -64,11 +63,11 @@ public final class InputBudget {
   }
 
   /** The one partly received message of a connection. */
-  public final class Account implements ByteBudget.Requester {
+  public final class Account implements MemoryPool.Requester {
     private final Receiver receiver;
 
     /** The queue in which this account has or awaits a reservation. */
-    private @Nullable ByteBudget reservations;
+    private @Nullable MemoryPool reservations;
 
     private int chargedBytes;
     private int reservedBytes;
@@ -121,7 +120,7 @@ public final class InputBudget {
       resumed = false;
       accounts.remove(this);
       setChargedBytes(0);
-      ByteBudget queue = reservations;
+      MemoryPool queue = reservations;
       int grantedBytes = reservedBytes;
       reservations = null;
       reservedBytes = 0;

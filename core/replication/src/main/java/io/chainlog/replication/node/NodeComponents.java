@@ -5,7 +5,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.archive.ArchiveSource;
-import io.chainlog.cluster.memory.ByteBudget;
+import io.chainlog.cluster.memory.MemoryPool;
 import io.chainlog.cluster.peer.PeerHandshake.Purpose;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ChainTable;
@@ -40,7 +40,7 @@ final class NodeComponents implements PeerMessenger {
   private final MemoryLimits memoryLimits;
   private final AppendBudget appendBudget;
   private final FollowerBudget followerBudget;
-  private final ByteBudget readAheadBudget;
+  private final MemoryPool readAheadBudget;
   private final SubscriptionLimit subscriptionLimit;
   private final PeerHealthMonitor health;
   private final SharedLeases sharedLeases;
@@ -72,7 +72,7 @@ final class NodeComponents implements PeerMessenger {
             () -> store.getLogs().stream().mapToLong(LogStore::getUncommittedBytes).sum());
     this.subscriptionLimit = new SubscriptionLimit(memoryLimits.getSubscriptionCount());
     this.appendBudget = new AppendBudget(memoryLimits);
-    this.readAheadBudget = new ByteBudget(memoryLimits.getReadAheadBytes());
+    this.readAheadBudget = new MemoryPool(memoryLimits.getReadAheadBytes());
     this.health =
         new PeerHealthMonitor(
             identity.nodeId(),
@@ -137,7 +137,7 @@ final class NodeComponents implements PeerMessenger {
     return appendBudget;
   }
 
-  ByteBudget getReadAheadBudget() {
+  MemoryPool getReadAheadBudget() {
     return readAheadBudget;
   }
 

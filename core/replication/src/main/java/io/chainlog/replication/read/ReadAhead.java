@@ -1,6 +1,6 @@
 package io.chainlog.replication.read;
 
-import io.chainlog.cluster.memory.ByteBudget;
+import io.chainlog.cluster.memory.MemoryPool;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.replication.copy.ReadThroughLog;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadAhead {
   private static final int MAX_READ_COUNT = 6;
 
-  private final class DiskRead implements ByteBudget.Requester {
+  private final class DiskRead implements MemoryPool.Requester {
     final long fromOffset;
     final long toOffset;
     final boolean followsRead;
@@ -54,7 +54,7 @@ final class ReadAhead {
   }
 
   private final BulkPacer bulkPacer;
-  private final ByteBudget readAheadBudget;
+  private final MemoryPool readAheadBudget;
   private final Runnable flushRequester;
   private final LogStore log;
   private final ReadThroughLog readThroughLog;

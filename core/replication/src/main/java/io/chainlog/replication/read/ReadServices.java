@@ -1,6 +1,6 @@
 package io.chainlog.replication.read;
 
-import io.chainlog.cluster.memory.ByteBudget;
+import io.chainlog.cluster.memory.MemoryPool;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.ClusterClock;
 import io.chainlog.replication.LogArchive;
@@ -29,6 +29,6 @@ public record ReadServices(
     NodeLatencies latencies,
     RequestIdExchange requestIds,
     LongSupplier tableConfirmationNanos,
-    ByteBudget readAheadBudget,
+    MemoryPool readAheadBudget,
     SubscriptionLimit subscriptionLimit,
     Runnable flushRequester) {}

@@ -2,6 +2,7 @@ package io.chainlog.http.server;
 
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.InputBudget;
+import io.chainlog.transport.OutputBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;

@@ -2,6 +2,7 @@ package io.chainlog.http.server;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.transport.OutputBudget;
 import io.chainlog.transport.security.Credential;
 import io.chainlog.transport.security.Permissions;
 import io.netty.buffer.ByteBuf;

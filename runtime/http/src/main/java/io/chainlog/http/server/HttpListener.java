@@ -8,6 +8,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.transport.ConnectionLimits;
 import io.chainlog.transport.InputBudget;
 import io.chainlog.transport.ListenAddress;
+import io.chainlog.transport.OutputBudget;
 import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.Channel;

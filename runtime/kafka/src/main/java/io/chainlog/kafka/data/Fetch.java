@@ -4,10 +4,10 @@ import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.Subscription;
+import io.chainlog.cluster.memory.MemoryPool;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.server.KafkaExchange;
-import io.chainlog.kafka.server.MemoryGate;
 import io.chainlog.kafka.server.Results;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -43,7 +43,7 @@ public final class Fetch {
 
   private final ClusterAccess cluster;
   private final ChainlogClient client;
-  private final MemoryGate memory;
+  private final MemoryPool memory;
   private final KafkaExchange exchange;
   private final int minBytes;
   private int maxBytes;
@@ -52,7 +52,7 @@ public final class Fetch {
 
   public Fetch(
       ClusterAccess cluster,
-      MemoryGate memory,
+      MemoryPool memory,
       RetainedReads retainedReads,
       KafkaExchange exchange,
       FetchRequestData request) {
@@ -106,7 +106,7 @@ public final class Fetch {
     if (recordBytes == 0) {
       // A request never waits while it holds memory, or all could wait for each other.
       exchange.holdMemory(memory, 0);
-      memory.runWhenOpen(admitGroup);
+      memory.runWhenAvailable(admitGroup);
     } else {
       admitGroup.run();
     }
@@ -157,7 +157,7 @@ public final class Fetch {
     if (recordBytes >= minBytes
         || remainingMs <= 0
         || !exchange.getChannel().isActive()
-        || (recordBytes > 0 && !memory.isOpen())
+        || (recordBytes > 0 && !memory.hasCapacity())
         || partitions.stream()
             .anyMatch(
                 partition ->

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
+import io.chainlog.cluster.memory.MemoryPool;
 import io.chainlog.kafka.cluster.ClusterAccess;
-import io.chainlog.kafka.server.MemoryGate;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import java.util.HashMap;
@@ -26,7 +26,7 @@ final class PendingAppends {
   private static final long PROBE_INTERVAL_MS = 100;
 
   private static final class LogState {
-    /** The bytes that each unfinished batch holds of the memory gate. */
+    /** The bytes that each unfinished batch holds of the memory pool. */
     final IdentityHashMap<byte[], Integer> chargedBytes = new IdentityHashMap<>();
 
     long answerCount;
@@ -37,10 +37,10 @@ final class PendingAppends {
   }
 
   private final ClusterAccess cluster;
-  private final MemoryGate memory;
+  private final MemoryPool memory;
   private final Map<LogName, LogState> states = new HashMap<>();
 
-  PendingAppends(ClusterAccess cluster, MemoryGate memory) {
+  PendingAppends(ClusterAccess cluster, MemoryPool memory) {
     this.cluster = cluster;
     this.memory = memory;
   }

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.memory.MemoryPool;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.server.KafkaExchange;
-import io.chainlog.kafka.server.MemoryGate;
 import io.chainlog.kafka.server.Principal;
 import io.chainlog.kafka.server.ProduceScheduler;
 import io.chainlog.kafka.server.Results;
@@ -70,7 +70,7 @@ public final class ProduceApi {
   private record StoredBatch(long offset, boolean hasCreateTime) {}
 
   private final ClusterAccess cluster;
-  private final MemoryGate memory;
+  private final MemoryPool memory;
   private final ProducePolicy policy;
   private final PendingAppends pendingAppends;
   private final SecureRandom random = new SecureRandom();
@@ -84,7 +84,7 @@ public final class ProduceApi {
   /** The size of its batches that wait for {@code earlierBatches}. */
   private long deferredBytes;
 
-  public ProduceApi(ClusterAccess cluster, MemoryGate memory, ProducePolicy policy) {
+  public ProduceApi(ClusterAccess cluster, MemoryPool memory, ProducePolicy policy) {
     this.cluster = cluster;
     this.memory = memory;
     this.policy = policy;
@@ -147,7 +147,7 @@ public final class ProduceApi {
 
   private CompletableFuture<TopicProduceResponse> produceToTopic(
       KafkaExchange exchange, TopicProduceData topic, short acks) {
-    // No callback may refer to the request, whose frame is not charged to the memory gate.
+    // No callback may refer to the request, whose frame is not charged to the memory pool.
     var response = new TopicProduceResponse().setName(topic.name());
     return Results.mapAll(
             topic.partitionData(),

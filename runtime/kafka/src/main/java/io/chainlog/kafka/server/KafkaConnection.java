@@ -6,6 +6,7 @@ import io.chainlog.kafka.server.KafkaMetrics.CloseCause;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.transport.InputBudget;
+import io.chainlog.transport.OutputBudget;
 import io.chainlog.transport.security.AuthenticationException;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.buffer.ByteBuf;
@@ -53,7 +54,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
       SecurityContext security,
       InputBudget inputBudget,
       ProduceScheduler produceScheduler,
-      MemoryGate outputMemory,
+      OutputBudget outputBudget,
       KafkaMetrics metrics) {}
 
   private final Channel channel;
@@ -90,7 +91,12 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     inputAccount = shared.inputBudget().openAccount(this);
     produceAccount = shared.produceScheduler().openAccount(this::endWait);
     responses =
-        new ResponseQueue(channel, shared.metrics(), shared.outputMemory(), this::resumeReading);
+        new ResponseQueue(
+            channel,
+            shared.metrics(),
+            shared.outputBudget(),
+            this::resumeReading,
+            this::closeStalledConnection);
   }
 
   /** Completes on the loop when the socket is closed and no input remains. */
@@ -108,8 +114,6 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     if (authenticator.getPrincipal() == null
         && nowNanos - connectNanos > AUTHENTICATION_TIMEOUT_NANOS) {
       closeConnection(CloseCause.UNAUTHENTICATED, "timed out waiting for SASL authentication");
-    } else if (responses.isStalled(nowNanos)) {
-      closeStalledConnection();
     } else if (responses.isObsolete(view, nowNanos)) {
       // No error code both reports an unknown outcome and makes Java's client look for the leader.
       closeConnection(CloseCause.NOT_LEADER, "the node has lost a partition or the controllers");
@@ -363,7 +367,11 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     }
     var exchange =
         new KafkaExchange(
-            channel, request.header(), authenticator.getPrincipal(), view, shared.outputMemory());
+            channel,
+            request.header(),
+            authenticator.getPrincipal(),
+            view,
+            shared.outputBudget().getPool());
     CompletableFuture<ApiMessage> response =
         switch (request.body()) {
           case ApiVersionsRequestData _ ->

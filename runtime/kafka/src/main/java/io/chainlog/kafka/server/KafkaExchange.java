@@ -6,6 +6,7 @@ import io.chainlog.client.LogName;
 import io.chainlog.client.RelayedSender;
 import io.chainlog.cluster.Sender;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.memory.MemoryPool;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
@@ -28,12 +29,12 @@ public final class KafkaExchange {
   private static final int OUTPUT_SHARE_DIVISOR = 8;
 
   private final Channel channel;
-  private final MemoryGate outputMemory;
+  private final MemoryPool outputMemory;
   private final RequestHeaderData header;
   private final @Nullable Principal principal;
   private ClusterView view;
   private boolean mayWaitWithoutControllers;
-  private @Nullable MemoryGate gate;
+  private @Nullable MemoryPool pool;
   private long heldBytes;
   private long entryBytes;
   private boolean hasQuota;
@@ -47,7 +48,7 @@ public final class KafkaExchange {
       RequestHeaderData header,
       @Nullable Principal principal,
       ClusterView view,
-      MemoryGate outputMemory) {
+      MemoryPool outputMemory) {
     this.outputMemory = outputMemory;
     this.channel = channel;
     this.header = header;
@@ -117,12 +118,12 @@ public final class KafkaExchange {
     }
   }
 
-  /** Sets the bytes that this request holds of {@code memoryGate}, which is its only gate. */
-  public void holdMemory(MemoryGate memoryGate, long byteCount) {
+  /** Sets the bytes that this request holds of {@code memoryPool}, which is its only pool. */
+  public void holdMemory(MemoryPool memoryPool, long byteCount) {
     long addedBytes = byteCount - heldBytes;
-    gate = memoryGate;
+    pool = memoryPool;
     heldBytes = byteCount;
-    memoryGate.addBytes(addedBytes);
+    memoryPool.addBytes(addedBytes);
   }
 
   /** Records the size of a Produce request after its conversion. */
@@ -160,8 +161,8 @@ public final class KafkaExchange {
   }
 
   void releaseMemory() {
-    if (gate != null) {
-      holdMemory(gate, 0);
+    if (pool != null) {
+      holdMemory(pool, 0);
     }
   }
 }

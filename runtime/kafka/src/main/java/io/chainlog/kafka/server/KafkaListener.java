@@ -5,6 +5,7 @@ import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.transport.InputBudget;
 import io.chainlog.transport.ListenAddress;
+import io.chainlog.transport.OutputBudget;
 import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.Channel;
@@ -42,7 +43,7 @@ public final class KafkaListener {
             security,
             new InputBudget(directBytes),
             produceScheduler,
-            new MemoryGate(directBytes),
+            new OutputBudget(directBytes),
             metrics);
     this.maxConnectionCount = maxConnectionCount;
   }
@@ -94,6 +95,7 @@ public final class KafkaListener {
   private void checkConnections(ClusterView view) {
     long nowNanos = System.nanoTime();
     shared.inputBudget().closeStalledConnections(nowNanos);
+    shared.outputBudget().closeStalledConnections(nowNanos);
     List.copyOf(connections).forEach(connection -> connection.checkConnection(view, nowNanos));
   }
 }

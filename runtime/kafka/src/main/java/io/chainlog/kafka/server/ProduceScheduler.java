@@ -1,6 +1,7 @@
 package io.chainlog.kafka.server;
 
 import io.chainlog.cluster.memory.FairQueue;
+import io.chainlog.cluster.memory.MemoryPool;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
@@ -22,7 +23,7 @@ public final class ProduceScheduler {
   private static final int MAX_OVERLAP_BYTES_WITH_QUOTA = 128 << 10;
 
   private final Executor loop;
-  private final MemoryGate memory;
+  private final MemoryPool memory;
   private final ToLongFunction<ProduceRequestData> sizeEstimator;
   private final FairQueue<Account> waiting = new FairQueue<>();
 
@@ -37,7 +38,7 @@ public final class ProduceScheduler {
    *     {@link #MAX_LIGHT_BYTES}
    */
   public ProduceScheduler(
-      Executor loop, MemoryGate memory, ToLongFunction<ProduceRequestData> sizeEstimator) {
+      Executor loop, MemoryPool memory, ToLongFunction<ProduceRequestData> sizeEstimator) {
     this.sizeEstimator = sizeEstimator;
     this.loop = loop;
     this.memory = memory;
@@ -57,12 +58,12 @@ public final class ProduceScheduler {
   private void scheduleDispatch() {
     isDispatching = !waiting.isEmpty();
     if (isDispatching) {
-      memory.runWhenOpen(() -> loop.execute(this::dispatchTurn));
+      memory.runWhenAvailable(() -> loop.execute(this::dispatchTurn));
     }
   }
 
   private void dispatchTurn() {
-    if (memory.isOpen()) {
+    if (memory.hasCapacity()) {
       Account account = waiting.removeStream();
       account.hasTurn = true;
       account.resumption.run();
@@ -88,7 +89,7 @@ public final class ProduceScheduler {
      * resumption.
      */
     boolean requestTurn(String principal, LongSupplier requestSize) {
-      if (hasTurn || (waiting.isEmpty() && memory.isOpen())) {
+      if (hasTurn || (waiting.isEmpty() && memory.hasCapacity())) {
         hasTurn = false;
         return true;
       }

@@ -1,6 +1,8 @@
 package io.chainlog.kafka.server;
 
+import io.chainlog.cluster.memory.MemoryPool;
 import io.chainlog.kafka.cluster.ClusterView;
+import io.chainlog.transport.OutputBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -20,20 +22,6 @@ import org.slf4j.LoggerFactory;
 final class ResponseQueue {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResponseQueue.class);
 
-  /** How long a socket may accept no bytes while other responses wait for memory. */
-  private static final long CONTENDED_WRITE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /**
-   * How long a socket may accept no bytes otherwise. Clients have abandoned the request by then.
-   */
-  private static final long WRITE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
-
-  /** The unit in which progress is observed. TLS reports none within one write. */
-  private static final int WRITE_SLICE_BYTES = 64 << 10;
-
-  /** Up to this size, a response does not wait for output memory. */
-  private static final int MAX_SMALL_RESPONSE_BYTES = 8 << 10;
-
   /** Longer than a failover, across which the native client completes a request by itself. */
   private static final long OBSOLETE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -47,14 +35,19 @@ final class ResponseQueue {
   private final KafkaMetrics metrics;
   private final Runnable progressListener;
   private final ArrayDeque<PendingResponse> pendingResponses = new ArrayDeque<>();
-  private final MemoryGate outputMemory;
+  private final MemoryPool outputMemory;
+  private final OutputBudget.Account outputAccount;
   private boolean isWaitingForMemory;
   private int writingCount;
-  private long writeProgressNanos;
 
   ResponseQueue(
-      Channel channel, KafkaMetrics metrics, MemoryGate outputMemory, Runnable progressListener) {
-    this.outputMemory = outputMemory;
+      Channel channel,
+      KafkaMetrics metrics,
+      OutputBudget outputBudget,
+      Runnable progressListener,
+      Runnable stallListener) {
+    outputMemory = outputBudget.getPool();
+    outputAccount = outputBudget.openAccount(channel, stallListener);
     this.metrics = metrics;
     this.channel = channel;
     this.progressListener = progressListener;
@@ -63,12 +56,6 @@ final class ResponseQueue {
   /** Returns the number of requests whose response the socket has not accepted yet. */
   int getUnfinishedCount() {
     return pendingResponses.size() + writingCount;
-  }
-
-  boolean isStalled(long nowNanos) {
-    return writingCount > 0
-        && nowNanos - writeProgressNanos
-            > (outputMemory.hasWaiters() ? CONTENDED_WRITE_TIMEOUT_NANOS : WRITE_TIMEOUT_NANOS);
   }
 
   /** Returns whether the oldest request has waited long, and another node may have to answer it. */
@@ -90,7 +77,8 @@ final class ResponseQueue {
 
   private void writeCompletedResponses() {
     while (!pendingResponses.isEmpty() && pendingResponses.element().body().isDone()) {
-      if (!outputMemory.isOpen() && isLarge(pendingResponses.element())) {
+      if (!outputMemory.hasCapacity()
+          && !outputAccount.requestSpace(computeBytes(pendingResponses.element()))) {
         waitForMemory();
         break;
       }
@@ -101,19 +89,19 @@ final class ResponseQueue {
     channel.flush();
   }
 
-  private static boolean isLarge(PendingResponse response) {
-    return !response.body().isCompletedExceptionally()
-        && response
-                .body()
-                .join()
-                .size(new ObjectSerializationCache(), response.header().requestApiVersion())
-            > MAX_SMALL_RESPONSE_BYTES;
+  private static int computeBytes(PendingResponse response) {
+    return response.body().isCompletedExceptionally()
+        ? 0
+        : response
+            .body()
+            .join()
+            .size(new ObjectSerializationCache(), response.header().requestApiVersion());
   }
 
   private void waitForMemory() {
     if (!isWaitingForMemory) {
       isWaitingForMemory = true;
-      outputMemory.runWhenOpen(
+      outputMemory.runWhenAvailable(
           () -> {
             isWaitingForMemory = false;
             writeCompletedResponses();
@@ -124,16 +112,9 @@ final class ResponseQueue {
   private void writeFrame(ByteBuf frame) {
     int byteCount = frame.readableBytes();
     writingCount++;
-    writeProgressNanos = System.nanoTime();
     metrics.sentBytes.add(byteCount);
-    outputMemory.addBytes(byteCount);
-    while (frame.readableBytes() > WRITE_SLICE_BYTES) {
-      var _ =
-          channel
-              .write(frame.readRetainedSlice(WRITE_SLICE_BYTES))
-              .addListener(_ -> writeProgressNanos = System.nanoTime());
-    }
-    var _ = channel.write(frame.slice()).addListener(_ -> finishWrite(byteCount));
+    outputAccount.chargeBytes(byteCount);
+    var _ = channel.write(frame).addListener(_ -> finishWrite(byteCount));
   }
 
   private ByteBuf encodeResponse(PendingResponse response) {
@@ -158,7 +139,7 @@ final class ResponseQueue {
   private void finishWrite(int byteCount) {
     writingCount--;
     // Waiting responses must not be written from within this write.
-    channel.eventLoop().execute(() -> outputMemory.addBytes(-byteCount));
+    channel.eventLoop().execute(() -> outputAccount.releaseBytes(byteCount));
     progressListener.run();
   }
 }

@@ -2,6 +2,7 @@ package io.chainlog.kafka.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.memory.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +12,7 @@ final class ProduceSchedulerTest {
   private static final int LARGE_BYTES = 7_000_000;
 
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-  private final MemoryGate memory = new MemoryGate(1 << 20);
+  private final MemoryPool memory = new MemoryPool(1 << 20);
   private final ProduceScheduler scheduler = new ProduceScheduler(tasks::add, memory, _ -> 0);
   private final List<Connection> started = new ArrayList<>();
 

@@ -128,7 +128,7 @@ final class ClientChannel implements ClientConnection {
   @Override
   public boolean isWritable() {
     return transitBytes.get() + getUnsentBytes() < UNSENT_LIMIT_BYTES
-        && loop.getTransitBudget().hasCapacity();
+        && loop.getTransitPool().hasCapacity();
   }
 
   /** Runs on the core loop. */
@@ -252,7 +252,7 @@ final class ClientChannel implements ClientConnection {
 
   private void addTransitBytes(int byteCount) {
     transitBytes.addAndGet(byteCount);
-    loop.getTransitBudget().addBytes(byteCount);
+    loop.getTransitPool().addBytes(byteCount);
   }
 
   private ByteBuf reserveBuffer(int byteCount) {

@@ -1,6 +1,7 @@
 package io.chainlog.node.client;
 
 import io.chainlog.cluster.memory.MemoryBudget;
+import io.chainlog.cluster.memory.MemoryPool;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.node.runtime.NodeInstrumentation;
 import io.chainlog.node.runtime.NodeLoop;
@@ -16,7 +17,6 @@ import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -45,12 +45,11 @@ public final class ClientListener {
         () ->
             port.role() == CertificateRole.MEMBER
                 && connectionCount.get() > port.connectionLimit() / 4 * 3;
-    var transitBudget =
-        new TransitBudget(new MemoryLimits(Runtime.getRuntime().maxMemory()).getResponseBytes());
+    var transitPool =
+        new MemoryPool(new MemoryLimits(Runtime.getRuntime().maxMemory()).getResponseBytes());
     var barrier = new RoundBarrier();
     long inputBytes = MemoryBudget.getProcessBudget().getPartialInputBytes() / nodeLoops.size();
-    var unsentBytes = new AtomicLong();
-    long unsentLimitBytes = MemoryBudget.getProcessBudget().getUnsentResponseBytes();
+    var unsentPool = new MemoryPool(MemoryBudget.getProcessBudget().getUnsentResponseBytes());
     loops =
         nodeLoops.stream()
             .map(
@@ -59,9 +58,9 @@ public final class ClientListener {
                         port,
                         loop,
                         new RequestDispatcher(backends.apply(loop), secured, isNearLimit),
-                        transitBudget,
+                        transitPool,
                         new InputBudget(inputBytes),
-                        new ResponseBudget(unsentBytes, unsentLimitBytes, nodeLoops.size()),
+                        new ResponseBudget(unsentPool, nodeLoops.size()),
                         new RoundPacer(
                             port.roundInterval().toNanos(),
                             nodeLoops.size(),

@@ -1,6 +1,7 @@
 package io.chainlog.node.client;
 
 import io.chainlog.cluster.memory.MemoryBudget;
+import io.chainlog.cluster.memory.MemoryPool;
 import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
@@ -27,7 +28,7 @@ final class ClientLoop {
   /** How long a round's requests wait for those of another loop. */
   private static final long BARRIER_TIMEOUT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-  private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Each loop's dropped streams take this fraction, out of the heap's part for connections. */
   private static final int DROP_BUDGET_HEAP_DIVISOR = 128;
@@ -35,7 +36,10 @@ final class ClientLoop {
   private final NodeLoop coreLoop;
   private final NodeLoop loop;
   private final RequestDispatcher dispatcher;
-  private final TransitBudget transitBudget;
+
+  /** Batches that the core has sent and no client loop has encoded yet. They are on the heap. */
+  private final MemoryPool transitPool;
+
   private final RequestHandoff requests;
   private final RoundPacer pacer;
   private final ClientLoopMetrics metrics;
@@ -71,7 +75,7 @@ final class ClientLoop {
       ClientPort port,
       NodeLoop loop,
       RequestDispatcher dispatcher,
-      TransitBudget transitBudget,
+      MemoryPool transitPool,
       InputBudget inputBudget,
       ResponseBudget responseBudget,
       RoundPacer pacer,
@@ -82,7 +86,7 @@ final class ClientLoop {
     this.refusals = port.refusals();
     this.loop = loop;
     this.dispatcher = dispatcher;
-    this.transitBudget = transitBudget;
+    this.transitPool = transitPool;
     this.inputBudget = inputBudget;
     this.responseBudget = responseBudget;
     this.pacer = pacer;
@@ -194,8 +198,8 @@ final class ClientLoop {
     return responseBudget;
   }
 
-  TransitBudget getTransitBudget() {
-    return transitBudget;
+  MemoryPool getTransitPool() {
+    return transitPool;
   }
 
   ReaderOutput getReaderOutput() {

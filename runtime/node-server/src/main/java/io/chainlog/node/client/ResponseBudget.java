@@ -1,15 +1,16 @@
 package io.chainlog.node.client;
 
+import io.chainlog.cluster.memory.MemoryPool;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Bounds the responses that the clients of one loop have not read. A connection's own limit does
  * not bound their sum, so past the budget the connections with the most unsent bytes are closed.
+ * Unlike an HTTP or Kafka response, an acknowledgement cannot wait for memory until a stall shows.
  * The loops share a limit too, above which each may keep only an equal share of it.
  */
 final class ResponseBudget {
@@ -20,19 +21,17 @@ final class ResponseBudget {
   private static final long CHECK_INTERVAL_BYTES = 4 << 20;
 
   private final Set<ClientChannel> backloggedClients = new HashSet<>();
-  private final AtomicLong nodeBytes;
-  private final long nodeLimitBytes;
+  private final MemoryPool nodePool;
   private final long shareBytes;
   private long uncheckedBytes;
 
-  /** This loop's part of {@code nodeBytes}, as of its last check. */
+  /** This loop's part of {@code nodePool}, as of its last check. */
   private long loopBytes;
 
-  /** All {@code loopCount} loops pass the same {@code nodeBytes}. */
-  ResponseBudget(AtomicLong nodeBytes, long nodeLimitBytes, int loopCount) {
-    this.nodeBytes = nodeBytes;
-    this.nodeLimitBytes = nodeLimitBytes;
-    this.shareBytes = nodeLimitBytes / loopCount;
+  /** All {@code loopCount} loops pass the same {@code nodePool}. */
+  ResponseBudget(MemoryPool nodePool, int loopCount) {
+    this.nodePool = nodePool;
+    this.shareBytes = nodePool.getLimitBytes() / loopCount;
   }
 
   void recordResponse(ClientChannel client, int byteCount) {
@@ -52,11 +51,11 @@ final class ResponseBudget {
   }
 
   private boolean isExceeded() {
-    return loopBytes > BUDGET_BYTES || (loopBytes > shareBytes && nodeBytes.get() > nodeLimitBytes);
+    return loopBytes > BUDGET_BYTES || (loopBytes > shareBytes && !nodePool.hasCapacity());
   }
 
   private void setLoopBytes(long byteCount) {
-    nodeBytes.addAndGet(byteCount - loopBytes);
+    nodePool.addBytes(byteCount - loopBytes);
     loopBytes = byteCount;
   }
 

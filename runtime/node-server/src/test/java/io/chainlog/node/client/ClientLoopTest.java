@@ -2,6 +2,7 @@ package io.chainlog.node.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.memory.MemoryPool;
 import io.chainlog.node.TestLoops;
 import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.platform.EventLoops;
@@ -28,7 +29,6 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,9 +45,9 @@ class ClientLoopTest {
 
   private static final long NODE_LIMIT_BYTES = 1 << 30;
 
-  private final AtomicLong nodeUnsentBytes = new AtomicLong();
+  private final MemoryPool unsentPool = new MemoryPool(NODE_LIMIT_BYTES);
   private final NodeLoop nodeLoop = TestLoops.createLoop();
-  private final TransitBudget transitBudget = new TransitBudget(1);
+  private final MemoryPool transitPool = new MemoryPool(1);
   private final ClientLoop loop =
       new ClientLoop(
           new ClientPort(
@@ -73,9 +73,9 @@ class ClientLoopTest {
                       (_, _, _) -> TestLoops.createLoop()),
               false,
               null),
-          transitBudget,
+          transitPool,
           new InputBudget(1),
-          new ResponseBudget(nodeUnsentBytes, NODE_LIMIT_BYTES, /* loopCount= */ 1024),
+          new ResponseBudget(unsentPool, /* loopCount= */ 1024),
           new RoundPacer(0, 1, /* hasSyncs= */ true, 0),
           new RoundBarrier(),
           new ClientLoopMetrics());
@@ -108,7 +108,7 @@ class ClientLoopTest {
 
   @Test
   void closesClientAboveTheShareOfItsLoopWhileOtherLoopsUseTheNodeLimit() throws Exception {
-    nodeUnsentBytes.addAndGet(NODE_LIMIT_BYTES);
+    unsentPool.addBytes(NODE_LIMIT_BYTES);
     for (int id = 0; id < 100_000; id++) {
       submitAcknowledgement(id);
     }
@@ -153,7 +153,7 @@ class ClientLoopTest {
     loop.submitCoreResponses();
     assertThat(socket.getInputStream().read()).isNotNegative();
 
-    assertThat(transitBudget.hasCapacity()).isTrue();
+    assertThat(transitPool.hasCapacity()).isTrue();
   }
 
   @Test

@@ -1,4 +1,4 @@
-package io.chainlog.http.server;
+package io.chainlog.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -39,6 +39,18 @@ class OutputBudgetTest {
     assertThat(slowReader.isOpen()).isTrue();
     assertThat(stalledReader.isOpen()).isFalse();
     assertThat(waiter.requestSpace(PAGE_BYTES)).isTrue();
+  }
+
+  @Test
+  void closesAnAbandonedResponseAlthoughNoneWaits() {
+    EmbeddedChannel reader = startResponse();
+    budget.closeStalledConnections(0);
+    budget.closeStalledConnections(OutputBudget.ABANDON_TIMEOUT_NANOS - 1);
+    assertThat(reader.isOpen()).isTrue();
+
+    budget.closeStalledConnections(OutputBudget.ABANDON_TIMEOUT_NANOS);
+
+    assertThat(reader.isOpen()).isFalse();
   }
 
   @Test

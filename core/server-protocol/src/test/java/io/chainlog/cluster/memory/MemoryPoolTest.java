@@ -6,14 +6,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-final class ByteBudgetTest {
-  private final ByteBudget budget = new ByteBudget(100);
+final class MemoryPoolTest {
+  private final MemoryPool budget = new MemoryPool(100);
   private final List<Integer> grantedByteCounts = new ArrayList<>();
 
   @Test
   void grantsInOrderAndGrantsAnOversizedRequestAlone() {
-    ByteBudget.Requester first = requestBytes(60);
-    ByteBudget.Requester oversized = requestBytes(150);
+    MemoryPool.Requester first = requestBytes(60);
+    MemoryPool.Requester oversized = requestBytes(150);
     var _ = requestBytes(10);
     assertThat(grantedByteCounts).containsExactly(60);
 
@@ -27,7 +27,7 @@ final class ByteBudgetTest {
   @Test
   void skipsACancelledRequest() {
     var _ = requestBytes(60);
-    ByteBudget.Requester cancelled = requestBytes(50);
+    MemoryPool.Requester cancelled = requestBytes(50);
     var _ = requestBytes(40);
 
     budget.releaseReservation(cancelled, 0);
@@ -35,8 +35,24 @@ final class ByteBudgetTest {
     assertThat(grantedByteCounts).containsExactly(60, 40);
   }
 
-  private ByteBudget.Requester requestBytes(int byteCount) {
-    ByteBudget.Requester requester = grantedByteCounts::add;
+  @Test
+  void runsTasksOnlyWhileBelowTheLimit() {
+    budget.addBytes(100);
+    for (int index = 0; index < 2; index++) {
+      budget.runWhenAvailable(() -> budget.addBytes(30));
+    }
+    assertThat(budget.getUsedBytes()).isEqualTo(100);
+
+    budget.addBytes(-1);
+    assertThat(budget.getUsedBytes()).isEqualTo(129);
+
+    budget.addBytes(-30);
+    assertThat(budget.getUsedBytes()).isEqualTo(129);
+    assertThat(budget.hasWaiters()).isFalse();
+  }
+
+  private MemoryPool.Requester requestBytes(int byteCount) {
+    MemoryPool.Requester requester = grantedByteCounts::add;
     budget.requestReservation(requester, byteCount);
     return requester;
   }
