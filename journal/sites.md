@@ -77,3 +77,15 @@ had restarted 180 ms earlier and not caught up, so two were missing. That is the
 `sites-delay.json` has its figures in [the manual](../docs/sites.md#measurements). The kernel had no `netem`, so the delay is the benchmark's own, at both ends of every connection between nodes.
 A rehearsal with three controllers on 3 cores stalled for 9.6 s when a second site was cut off 20 s after the first had restarted, probably because its controller could not vote yet.
 In it, one log copied all of its 12 MB to a spare instead of waiting for its slowly starting holder. Neither happened with nine controllers on 32 cores. An outage of 5 minutes was run only in the model.
+
+## A chain that stayed in two sites
+
+In one run of the [independent checks](independent-checks.md), a chain kept two members in one site for 60 s after all sites had returned. Its logs were lost.
+`SiteSpreadCheck` now requires every site within 45 s after a simulated run. It passed in 1,200 random seeds, which have few spare nodes and one site fault at most.
+With eight nodes and four outages in turn (`SiteSpreadScenarioTest`), 3 of 40 seeds failed. Reading the planners gave two more causes, and `SiteSpreadTest` has a test for each of the three:
+
+| Cause | Fix |
+| --- | --- |
+| A standby that was dropped during its site's outage counted as a stalled learner, and was avoided for 60 s. As a holder in the missing site, it also kept every other node from copying. This is the cause in the three seeds, and fits the 60 s. | An interruption of a node's polls ends its avoidance, as a restart does. A standby that a move suspends is not avoided. |
+| A holder that runs but keeps stalling was awaited without a limit. | It is awaited for 5 minutes, and not at all for a log below 256 MiB. |
+| A failure in any log delayed all moves by 10 s, so frequent failures stopped them. | That delay no longer applies to moves out of a shared site, host or rack. |

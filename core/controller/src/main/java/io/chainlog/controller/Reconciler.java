@@ -339,8 +339,8 @@ final class Reconciler {
       trimmableLogs.add(logId);
     }
     Change.PutLog step =
-        balanceStepCount < MAX_BALANCE_STEPS_PER_SWEEP && nowMs >= nextBalanceTimeMs
-            ? Balancer.planStep(view, placement)
+        balanceStepCount < MAX_BALANCE_STEPS_PER_SWEEP
+            ? Balancer.planStep(view, placement, nowMs < nextBalanceTimeMs)
             : null;
     balanceStepCount += step == null ? 0 : 1;
     return step;

@@ -174,6 +174,8 @@ public final class Simulation {
       }
     } else if (loop.drawChance(0.12)) {
       restartControllers(cluster, operator, workload);
+    } else if (!cluster.getSites().isEmpty()) {
+      new SiteSpreadCheck(cluster, operator).waitUntilChainsAreSpread();
     }
   }
 

@@ -21,13 +21,20 @@ public final class Balancer {
   /**
    * Returns a move out of a shared site, host or rack, a move back to a node that still holds most
    * of the log, a head handover, or null.
+   *
+   * @param followsFailure whether a member of any log has just failed, which delays all but the
+   *     first
    */
-  public static Change.@Nullable PutLog planStep(ChainView view, Placement placement) {
+  public static Change.@Nullable PutLog planStep(
+      ChainView view, Placement placement, boolean followsFailure) {
     if (!isMovable(view)) {
       return null;
     }
     Change.PutLog spread = planDomainMove(view, placement);
-    if (spread != null || view.epochAgeMs() < Timeouts.BALANCE_MS || view.inBackoff()) {
+    if (spread != null
+        || followsFailure
+        || view.epochAgeMs() < Timeouts.BALANCE_MS
+        || view.inBackoff()) {
       return spread;
     }
     Change.PutLog move = view.hasBacklog() ? null : planMoveToHolder(view, placement);
@@ -131,6 +138,7 @@ public final class Balancer {
         view.replicas().values().stream()
             .filter(holder -> view.wouldAddSite(holder) && holder.canReturn())
             .filter(holder -> holder.node().poll() == null || view.isShortCopy(holder))
+            .filter(holder -> !isUnfitForTooLong(view, holder))
             .filter(
                 holder ->
                     holder.isAwaitedWithSite()
@@ -147,6 +155,15 @@ public final class Balancer {
         .filter(
             candidate ->
                 isInOneSite || placement.getSiteLoads().acceptsPlannedCopy(view, candidate));
+  }
+
+  /** Returns whether {@code holder} runs but stalls or is slow, and is not worth a longer wait. */
+  private static boolean isUnfitForTooLong(ChainView view, ReplicaView holder) {
+    return holder.node().isLive()
+        && (holder.avoided() || holder.node().isSlow())
+        && (view.getLogBytes() <= ChainView.SHORT_COPY_BYTES
+            || Math.min(view.epochAgeMs(), holder.node().uptimeMs())
+                >= Timeouts.MAX_HOLDER_WAIT_MS);
   }
 
   private static Change.@Nullable PutLog planDomainMove(ChainView view, Placement placement) {

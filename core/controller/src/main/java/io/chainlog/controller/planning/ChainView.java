@@ -55,6 +55,9 @@ public record ChainView(
   /** A smaller difference between two replicas does not pay for an epoch. */
   private static final long MIN_SAVED_BYTES = 16L << 20;
 
+  /** A copy of this size takes a few seconds. */
+  static final long SHORT_COPY_BYTES = 256L << 20;
+
   public ChainView withLog(LogRecord next) {
     return new ChainView(
         next,
@@ -356,7 +359,7 @@ public record ChainView(
 
   /** Returns whether it lacks at most half of the log, or an amount that takes a few seconds. */
   boolean isShortCopy(ReplicaView replica) {
-    return estimateBytesToCopy(replica) <= Math.max(getLogBytes() / 2, 256L << 20);
+    return estimateBytesToCopy(replica) <= Math.max(getLogBytes() / 2, SHORT_COPY_BYTES);
   }
 
   public long estimateBytesToCopy(ReplicaView replica) {

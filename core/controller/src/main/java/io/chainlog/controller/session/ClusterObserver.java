@@ -232,7 +232,7 @@ public final class ClusterObserver {
               tracker == null
                   ? new ReplicaView.Durations(0, 0, learnerMs, listingMs)
                   : tracker.getDurations(learnerMs, listingMs),
-              timers.isAvoided(node.getIdentity(), nowMs),
+              timers.isAvoided(node, nowMs),
               node.isLive()
                   && tracker != null
                   && log.hasDiscarded(node.getIdentity(), tracker.getReport()),

@@ -3,6 +3,7 @@ package io.chainlog.controller.session;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.LogRecord;
@@ -41,8 +42,11 @@ final class LogTimers {
     }
     ChainConfiguration next = change.log().chain();
     avoidanceEndTimesMs.values().removeIf(endMs -> endMs <= nowMs);
+    // A move suspends the standby, which has not stalled.
+    boolean startsMove = log.move() == null && change.log().move() != null;
     for (NodeIdentity learner : log.chain().learners()) {
       if (next.epoch() == log.chain().epoch()
+          && !startsMove
           && !next.learners().contains(learner)
           && measureLearnerMs(learner, nowMs) >= Timeouts.LEARNER_MS) {
         avoidanceEndTimesMs.put(learner, nowMs + Timeouts.AVOIDANCE_MS);
@@ -117,8 +121,10 @@ final class LogTimers {
     return nowMs - learnerStartTimesMs.getOrDefault(identity, nowMs);
   }
 
-  boolean isAvoided(NodeIdentity identity, long nowMs) {
-    return nowMs < avoidanceEndTimesMs.getOrDefault(identity, nowMs);
+  /** An outage of the node since the stall explains it, so the node's return ends its avoidance. */
+  boolean isAvoided(NodeView node, long nowMs) {
+    long remainingMs = avoidanceEndTimesMs.getOrDefault(node.getIdentity(), nowMs) - nowMs;
+    return remainingMs > 0 && node.uptimeMs() >= Timeouts.AVOIDANCE_MS - remainingMs;
   }
 
   long measureHeadAgeMs(long nowMs) {

@@ -1,0 +1,68 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.admin.LogStatus;
+import org.junit.jupiter.api.Test;
+
+/** A chain with two members in one site moves one of them once a node of a third site is fit. */
+class SiteSpreadTest extends SiteFixture {
+  @Test
+  void movesBackToStandbyThatWasCutOffWithItsSite() {
+    ModelNode holder = startWithStandbyInSiteA();
+    holder.paused = true;
+    waitUntilSites(1000, "aab");
+    holder.paused = false;
+    cluster.runFor(5000);
+    holder.paused = true;
+    cluster.runFor(2000);
+
+    holder.paused = false;
+
+    waitUntilSites(15_000, "abc");
+  }
+
+  @Test
+  void movesToAnotherNodeIfHolderKeepsStalling() {
+    ModelNode holder = startWithStandbyInSiteA();
+    holder.diskStalled = true;
+    waitUntilSites(1000, "aab");
+    addNode("c");
+
+    waitUntilSites(330_000, "abc");
+
+    assertThat(cluster.getMemberIds()).doesNotContain(holder.id);
+  }
+
+  @Test
+  void spreadsChainWhileAMemberOfAnotherLogKeepsFailing() {
+    startSites("aabaab", 2);
+    addNode("c");
+
+    for (int count = 0; count < 4; count++) {
+      LogStatus otherLog = cluster.getStatus().logs().getLast();
+      ModelNode head = cluster.getNode(otherLog.members().getFirst().node());
+      assertThat(cluster.getMemberIds()).doesNotContain(head.id);
+      head.killProcess();
+      cluster.runFor(50);
+      head.startProcess();
+      cluster.runFor(5000);
+    }
+
+    assertThat(formatSites(cluster.getLog())).isEqualTo("abc");
+  }
+
+  /** Returns the only node of site c. */
+  private ModelNode startWithStandbyInSiteA() {
+    startSites("abcaa", 1);
+
+    cluster.nodes.forEach(node -> node.appendsPerSecond = 1000);
+    cluster.runFor(5000);
+
+    return findMember("c");
+  }
+
+  private void waitUntilSites(long timeoutMs, String expectedSites) {
+    cluster.waitUntil(timeoutMs, () -> formatSites(cluster.getLog()).equals(expectedSites));
+  }
+}
