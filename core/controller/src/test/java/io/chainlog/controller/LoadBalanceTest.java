@@ -217,19 +217,30 @@ class LoadBalanceTest extends LoadFixture {
 
   @Test
   void spreadsHeadsOfLostNodeOverManySuccessors() {
-    startCluster(30, LongStream.generate(() -> 1000).limit(210).toArray());
+    Map<String, Long> gainedCounts = countHeadsGainedFromLostNode(10);
+    assertThat(gainedCounts).doesNotContainKey("n7").hasSizeGreaterThanOrEqualTo(5);
+    assertThat(gainedCounts.values()).allMatch(count -> count <= 2);
+  }
+
+  @Test
+  void splitsHeadsOfLostNodeEvenlyOverItsCopyset() {
+    assertThat(countHeadsGainedFromLostNode(30).values()).containsExactlyInAnyOrder(3L, 4L);
+  }
+
+  /**
+   * Kills n7, which heads seven busy logs as every node does, and counts them by their next head.
+   */
+  private Map<String, Long> countHeadsGainedFromLostNode(int nodeCount) {
+    startCluster(nodeCount, LongStream.generate(() -> 1000).limit(7L * nodeCount).toArray());
     cluster.runFor(3000);
     List<String> formerHeadIds = listHeadIds();
     cluster.getNode("n7").killProcess();
     cluster.runFor(500);
     List<String> headIds = listHeadIds();
-    Map<String, Long> gainedCounts =
-        IntStream.range(0, 210)
-            .filter(logId -> formerHeadIds.get(logId).equals("n7"))
-            .mapToObj(headIds::get)
-            .collect(groupingBy(nodeId -> nodeId, counting()));
-    assertThat(gainedCounts).doesNotContainKey("n7").hasSizeGreaterThanOrEqualTo(5);
-    assertThat(gainedCounts.values()).allMatch(count -> count <= 2);
+    return IntStream.range(0, headIds.size())
+        .filter(logId -> formerHeadIds.get(logId).equals("n7"))
+        .mapToObj(headIds::get)
+        .collect(groupingBy(nodeId -> nodeId, counting()));
   }
 
   @Test

@@ -22,6 +22,9 @@ final class HeadBalancer {
   /** A head that has headroom at peak moves only for this ratio, because its clients would wait. */
   private static final double MAX_PEAK_WORK_RATIO = 0.45;
 
+  /** A busy log moves for no closer counts, or each surplus head would travel along the ring. */
+  private static final double MAX_HEAD_COUNT_RATIO = 0.75;
+
   /** At a failover, a member loses to one that would have this much less work per core. */
   private static final double MAX_SUCCESSOR_WORK_RATIO = 1.25;
 
@@ -125,8 +128,13 @@ final class HeadBalancer {
 
   private boolean lowersHeadCount(NodeView target) {
     return compareHeads(target, head, loads) < 0
-        && (!load.isSignificant() || Headroom.isOffPeak(head))
+        && (!load.isSignificant() || (Headroom.isOffPeak(head) && hasFarFewerHeads(target)))
         && isNeutralForWork(target);
+  }
+
+  private boolean hasFarFewerHeads(NodeView target) {
+    return (loads.countHeads(target.getId()) + 1) * head.getCoreCount()
+        <= MAX_HEAD_COUNT_RATIO * loads.countHeads(head.getId()) * target.getCoreCount();
   }
 
   private boolean lowersSiteHeadCount(NodeView target) {

@@ -4,8 +4,6 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.controller.state.LogRecord;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -43,6 +41,8 @@ public final class Placement {
   private @Nullable Double meanHeadCount;
   private @Nullable SiteLoads siteLoads;
   private @Nullable Imbalance imbalance;
+  private @Nullable NodeRing ring;
+  private @Nullable RingAffinity ringAffinity;
   private int rankedNodeCount;
 
   public Placement(
@@ -82,6 +82,20 @@ public final class Placement {
     return imbalance;
   }
 
+  NodeRing getRing() {
+    if (ring == null) {
+      ring = new NodeRing(getNodes());
+    }
+    return ring;
+  }
+
+  RingAffinity getRingAffinity() {
+    if (ringAffinity == null) {
+      ringAffinity = new RingAffinity(this);
+    }
+    return ringAffinity;
+  }
+
   public SpaceLedger getSpace() {
     if (space == null) {
       space = new SpaceLedger(getLoads(), retentionBytesOfLog);
@@ -90,7 +104,7 @@ public final class Placement {
   }
 
   /** Returns the work per core with {@code addedWork}, in steps so that idle nodes are equal. */
-  private int rankWork(NodeView node, long addedWork) {
+  int rankWork(NodeView node, long addedWork) {
     return (int) (getLoads().computeWorkPerCore(node, addedWork) / LogLoad.MIN_SIGNIFICANT_WORK);
   }
 
@@ -99,48 +113,7 @@ public final class Placement {
    * must be available.
    */
   public List<NodeIdentity> placeChain(int logId, TopicDescriptor topic) {
-    NodeLoads counts = getLoads();
-    var candidates = new ArrayList<>(getNodes().stream().filter(NodeView::isAvailable).toList());
-    var members = new ArrayList<NodeView>();
-    while (members.size() < topic.chainLength()) {
-      NodeView member =
-          candidates.remove(findBestIndex(logId, candidates, members, topic.minSites() > 1));
-      members.add(member);
-      counts.addMember(member.getId(), logId, 1);
-    }
-    getSiteLoads().addHead(members.getFirst());
-    counts.addHead(members.getFirst().getId(), logId, 1);
-    return members.stream().map(NodeView::getIdentity).toList();
-  }
-
-  /** Ranks each candidate once, because a new topic repeats this for every replica and node. */
-  private int findBestIndex(
-      int logId, List<NodeView> candidates, List<NodeView> members, boolean requiresLabels) {
-    int bestIndex = -1;
-    int[] bestRank = {Integer.MAX_VALUE};
-    for (int index = 0; index < candidates.size(); index++) {
-      NodeView node = candidates.get(index);
-      int headCount = getLoads().countHeads(node.getId());
-      int[] rank = {
-        // Without peers, the cost does not show that a node lacks a label.
-        node.getSite().isEmpty() && requiresLabels ? 1 : 0,
-        computeDomainCost(node, members),
-        node.isSlow() ? 1 : 0,
-        members.isEmpty() ? headCount : 0,
-        members.isEmpty() ? getSiteLoads().countHeads(node) : 0,
-        getLoads().countReplicas(node.getId()),
-        // A node that is owed a head will get that replica too.
-        -headCount,
-        rankWork(node, 0),
-        -node.getCoreCount(),
-        hashPair(logId, node)
-      };
-      if (Arrays.compare(rank, bestRank) < 0) {
-        bestIndex = index;
-        bestRank = rank;
-      }
-    }
-    return bestIndex;
+    return new InitialPlacement(this, logId, topic).placeChain();
   }
 
   /** Returns every live node's part in the log, which is empty unless it is a holder. */
@@ -156,7 +129,7 @@ public final class Placement {
             });
   }
 
-  /** Returns the best candidate to join {@code peers}. A busy log gets the most headroom. */
+  /** Returns the best candidate to follow {@code peers}. A busy log needs headroom. */
   @Nullable ReplicaView chooseReplica(
       ChainView view, List<NodeView> peers, Stream<ReplicaView> candidates) {
     int logId = view.getChain().logId();
@@ -170,6 +143,12 @@ public final class Placement {
                 .thenComparing(replica -> replica.report() == null)
                 .thenComparing(replica -> load.isSignificant() && replica.node().isSaturated())
                 .thenComparingInt(replica -> load.isSignificant() ? replica.node().rankSteal() : 0)
+                .thenComparingInt(
+                    replica ->
+                        peers.isEmpty()
+                            ? 0
+                            : getRingAffinity()
+                                .rankSuccessor(peers.getLast(), replica.node(), load))
                 .thenComparingInt(
                     replica -> load.isSignificant() ? rankWork(replica.node(), load.work()) : 0)
                 .thenComparingInt(replica -> getLoads().countReplicas(replica.getId()))
@@ -243,7 +222,7 @@ public final class Placement {
   }
 
   /** Breaks ties differently for each log, so that the chains of one node have varied peers. */
-  private static int hashPair(int logId, NodeView node) {
+  static int hashPair(int logId, NodeView node) {
     int hash = (node.getId().hashCode() + logId * 0x9E3779B9) * 0x85EBCA6B;
     return (hash ^ (hash >>> 15)) * 0xC2B2AE35;
   }

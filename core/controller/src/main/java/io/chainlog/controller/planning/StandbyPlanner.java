@@ -11,11 +11,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -269,18 +272,39 @@ public final class StandbyPlanner {
     return getLoad(log).isSignificant()
         && (log.chain().holders().stream()
                 .anyMatch(nodeId -> sharedNodes.containsKey(nodeId) && !memberIds.contains(nodeId))
-            || sharedNodes.values().stream()
-                .anyMatch(node -> acceptsCopy(node, log) && !memberIds.contains(node.getId())));
+            || (getLoad(log).busyMs() >= BUSY_DELAY_MS
+                && listCopyTargets(log).anyMatch(node -> acceptsCopy(node, log))));
+  }
+
+  /** In a ring, a log waits for its turn on the tail's successor, whose link it can share. */
+  private Stream<NodeView> listCopyTargets(LogRecord log) {
+    List<String> memberIds = log.getMemberIds();
+    RingAffinity affinity = placement.getRingAffinity();
+    Predicate<NodeView> isOutsideChain = node -> !memberIds.contains(node.getId());
+    Optional<NodeView> successor =
+        affinity.isInUse() && !memberIds.isEmpty()
+            ? placement
+                .getRing()
+                .listSuccessors(memberIds.getLast())
+                .filter(isOutsideChain.and(node -> sharedNodes.containsKey(node.getId())))
+                .filter(node -> fitsCopy(node, log) && affinity.hasCapacity(node, getLoad(log)))
+                .findFirst()
+            : Optional.empty();
+    return successor.isPresent()
+        ? successor.stream()
+        : sharedNodes.values().stream().filter(isOutsideChain);
   }
 
   /** The copy of a standby waits for all other copies to its node. */
   private boolean acceptsCopy(NodeView node, LogRecord log) {
-    LogLoad load = getLoad(log);
-    return load.busyMs() >= BUSY_DELAY_MS
-        && node.isSteady()
+    return getLoad(log).busyMs() >= BUSY_DELAY_MS
         && loads.countCopies(node.getId()) == 0
-        && load.storedBytes() <= capacity.computeSpareBytes(node)
+        && fitsCopy(node, log)
         && placement.getSiteLoads().hasCopyBudget(node);
+  }
+
+  private boolean fitsCopy(NodeView node, LogRecord log) {
+    return node.isSteady() && getLoad(log).storedBytes() <= capacity.computeSpareBytes(node);
   }
 
   /** A node that has returned is no spare, although it has no role yet. */
