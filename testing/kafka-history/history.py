@@ -92,7 +92,9 @@ def check_consumption(history: History) -> Iterator[str]:
 def check_queries(queries: list[Event], writes: list[Event], increment: int) -> Iterator[str]:
     """A query returns at least `increment` above each write that ended before its start."""
     for partition in {write.partition for write in writes}:
-        ordered = sorted((w.end_ns, w.offset + increment) for w in writes if w.partition == partition)
+        ordered = sorted(
+            (w.end_ns, w.offset + increment) for w in writes if w.partition == partition
+        )
         minimums = [0, *accumulate((offset for _, offset in ordered), max)]
         for query in (query for query in queries if query.partition == partition):
             minimum = minimums[bisect_left(ordered, (query.start_ns, 0))]

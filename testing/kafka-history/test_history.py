@@ -4,7 +4,9 @@ from history import Event, History, find_violations
 
 
 def find_promises(*extra_events: Event, log: tuple[str, ...] = ("a:0", "a:1")) -> set[str]:
-    events = [Event("consumed", 0, 30 + offset, 0, offset, value) for offset, value in enumerate(log)]
+    events = [
+        Event("consumed", 0, 30 + offset, 0, offset, value) for offset, value in enumerate(log)
+    ]
     events += [Event("acknowledged", 1, 2, 0, 0, log[0]), Event("committed", 3, 4, 0, 1, "a")]
     history = History({"a-0": events + list(extra_events)}, [list(log)], [(10, 20)])
     return {violation.split(":")[0] for violation in find_violations(history)}

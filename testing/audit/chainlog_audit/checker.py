@@ -144,9 +144,10 @@ def check_client_order(model: LogModel) -> Iterator[str]:
         if order.log == model.log:
             keys = [(order.client_id, request_id) for request_id in order.request_ids]
             for first, second in itertools.pairwise(keys):
-                if second in model.offsets and first not in unobserved_requests:
-                    if model.offsets.get(first, 1 << 63) > model.offsets[second]:
-                        yield f"{second} is at offset {model.offsets[second]}, before {first}"
+                if second not in model.offsets or first in unobserved_requests:
+                    continue
+                if model.offsets.get(first, 1 << 63) > model.offsets[second]:
+                    yield f"{second} is at offset {model.offsets[second]}, before {first}"
     yield from check_event_order(model)
 
 

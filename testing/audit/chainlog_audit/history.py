@@ -141,8 +141,9 @@ class History:
     checkpoint_calls: list[CheckpointCall] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
     replicas: list[Replica] = field(default_factory=list)
-    # (log, epoch, head address) of each route, and (log, epoch, first offset, end offset) of each batch.
+    # The log, epoch and head address of each route.
     heads: set[tuple[int, int, str]] = field(default_factory=set)
+    # The log, epoch, first offset and end offset of each batch.
     batches: set[tuple[int, int, int, int]] = field(default_factory=set)
     # By log and first offset of a batch.
     batch_times_ms: dict[tuple[int, int], int] = field(default_factory=dict)

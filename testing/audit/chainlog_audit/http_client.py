@@ -102,7 +102,7 @@ async def _append_payloads(
     appends = [session.begin_append(log, create_entry(client_id, *row)) for row in payloads.items()]
     rows = await asyncio.to_thread(_send_request, session.security, address, path, body)
     if len(rows) == len(appends):
-        for append, payload, row in zip(appends, payloads.values(), rows):
+        for append, payload, row in zip(appends, payloads.values(), rows, strict=True):
             outcomes = {"acknowledged": ACKNOWLEDGED, "unknown": UNKNOWN}
             outcome = outcomes.get(row["status"]) or row["error"]
             session.finish_append(append, payload, outcome, row.get("offset", -1))

@@ -52,7 +52,9 @@ class _CheckpointModel:
 
     def check_call(self, call: CheckpointCall) -> Iterator[str]:
         if call.outcome == "OK":
-            yield from self._check_load(call) if call.operation == "load" else self._check_save(call)
+            yield from (
+                self._check_load(call) if call.operation == "load" else self._check_save(call)
+            )
         elif call.outcome == "STALE_CHECKPOINT":
             if call.operation != "save" or call.store in self._current_stores:
                 yield f"{call}, but the store has seen every change"

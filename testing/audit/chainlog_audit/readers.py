@@ -1,4 +1,4 @@
-"""Clients that read, query and subscribe through the native protocol, on members and non-members."""
+"""Native reads, queries and subscriptions, on members and non-members."""
 
 import asyncio
 import random
