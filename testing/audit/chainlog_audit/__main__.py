@@ -2,7 +2,10 @@
 
 import argparse
 import asyncio
+import contextlib
 import gc
+import logging
+import os
 import random
 import shutil
 import subprocess
@@ -15,12 +18,20 @@ from pathlib import Path
 from .checker import check_history
 from .faults import RECOVERY_TIMEOUT_S, FaultInjector
 from .history import History, Violation
-from .processes import LocalCluster, stop_processes
+from .java_drivers import JavaDrivers
+from .local_cluster import LocalCluster, Topology
+from .network import LOOPBACK
+from .planted import plant_violations
+from .processes import stop_processes
+from .scenarios import SCENARIOS
+from .scenarios.base import ScenarioOptions
 from .security import ClientSecurity, create_local_security
 from .session import Session
+from .suite import run_suite, unpack_tarball
 from .workload import WorkloadOptions, record_history
 
 MAX_PRINTED_VIOLATIONS = 5
+PROCESSORS_PER_SCENARIO = 4
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -36,15 +47,26 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--recovery-timeout", type=float, default=90, help="in seconds")
     record.add_argument("--ca-file", type=Path, help="the cluster's ca.crt; turns on TLS")
     record.add_argument("--credential-file", type=Path, help="with every action, topic and client")
-    for mode in (local, record):
+    suite = modes.add_parser("suite", help="run the scenarios of deployments; needs root")
+    suite.add_argument("names", nargs="*", help=f"default: all of {', '.join(SCENARIOS)}")
+    suite.add_argument("--tarball", type=Path, help="instead of --chainlog")
+    job_count = max(1, len(os.sched_getaffinity(0)) // PROCESSORS_PER_SCENARIO)
+    suite.add_argument("--jobs", type=int, default=job_count, help="scenarios at a time")
+    scenario = modes.add_parser("scenario", help="internal: one of them, in an empty namespace")
+    scenario.add_argument("name", choices=SCENARIOS)
+    scenario.add_argument("--previous-chainlog", type=Path)
+    for mode in (local, record, suite, scenario):
         mode.add_argument("--seed", type=int, default=1)
-        mode.add_argument("--duration", type=float, default=220, help="of the faults, in seconds")
         mode.add_argument("--chainlog", type=Path, help="bin/chainlog of an installation")
         mode.add_argument("--output-directory", type=Path, help="a new directory, which is kept")
+    for mode in (local, record):
+        mode.add_argument("--duration", type=float, default=220, help="of the faults, in seconds")
         mode.add_argument("--retention-age", type=float, default=0, help="of the topic, in seconds")
     arguments = parser.parse_args()
     if arguments.mode == "record" and bool(arguments.ca_file) != bool(arguments.credential_file):
         parser.error("--ca-file and --credential-file require each other")
+    if arguments.mode == "suite" and (unknown_names := set(arguments.names) - set(SCENARIOS)):
+        parser.error(f"unknown scenarios {sorted(unknown_names)}; expected {list(SCENARIOS)}")
     return arguments
 
 
@@ -57,11 +79,12 @@ async def audit_local_cluster(arguments: argparse.Namespace, directory: Path) ->
     executable = arguments.chainlog or build_checkout()
     security, server_options = ClientSecurity(), []
     if arguments.secure:
-        security = create_local_security(executable, directory / "member")
+        security = create_local_security(executable, directory / "member", [LOOPBACK.address])
         server_options = ["--security-dir", str(directory / "member")]
-    cluster = LocalCluster(
-        executable, directory, arguments.base_port, arguments.controllers, server_options
-    )
+    topology = Topology(arguments.controllers, base_port=arguments.base_port)
+    role_options = dict.fromkeys(("controller", "node"), server_options)
+    cluster = LocalCluster(executable, directory, topology, role_options)
+    drivers = JavaDrivers(executable, directory, security)
     session = Session([node.address for node in cluster.nodes], "audit", security)
     injector = FaultInjector(session, cluster, random.Random(arguments.seed))
     if unknown_names := set(arguments.scenario) - set(injector.scenarios):
@@ -70,7 +93,7 @@ async def audit_local_cluster(arguments: argparse.Namespace, directory: Path) ->
         cluster.start_processes()
         await record_history(
             session,
-            WorkloadOptions(arguments.seed, executable, directory, arguments.retention_age),
+            WorkloadOptions(arguments.seed, drivers, arguments.retention_age),
             RECOVERY_TIMEOUT_S,
             lambda: injector.inject_faults(arguments.duration, arguments.scenario),
         )
@@ -93,10 +116,31 @@ async def audit_running_cluster(arguments: argparse.Namespace, directory: Path) 
             session.start_task(trim_until_answered())
         await asyncio.sleep(arguments.duration / 3)
 
-    executable, age_s = arguments.chainlog, arguments.retention_age
-    options = WorkloadOptions(arguments.seed, executable, directory, age_s)
+    drivers = JavaDrivers(arguments.chainlog, directory, security) if arguments.chainlog else None
+    options = WorkloadOptions(arguments.seed, drivers, arguments.retention_age)
     await record_history(session, options, arguments.recovery_timeout, trim_twice)
     return session.history
+
+
+async def audit_scenario(arguments: argparse.Namespace, directory: Path) -> History:
+    options = ScenarioOptions(
+        arguments.chainlog, arguments.previous_chainlog, directory, arguments.seed
+    )
+    with contextlib.ExitStack() as cleanup:
+        scenario = SCENARIOS[arguments.name](options, cleanup)
+        await scenario.run_scenario()
+    evidence = scenario.count_evidence()
+    print("evidence:", evidence)
+    for description in (description for description, count in evidence.items() if not count):
+        scenario.session.record_failure("evidence", f"no {description}")
+    return scenario.history
+
+
+def check_planted_violations(history: History) -> list[Violation]:
+    results = plant_violations(history)
+    print("planted violations reported:", sum(results.values()), "of", len(results))
+    missed_names = (name for name, is_reported in results.items() if not is_reported)
+    return [Violation("checker", f"the planted {name} was not reported") for name in missed_names]
 
 
 def print_report(history: History, violations: list[Violation]) -> None:
@@ -123,13 +167,19 @@ def run_audit() -> int:
     arguments = parse_arguments()
     directory = arguments.output_directory or Path(tempfile.mkdtemp(prefix="chainlog-audit-"))
     directory.mkdir(parents=True, exist_ok=True)
+    if arguments.mode == "suite":
+        executable = arguments.chainlog
+        if arguments.tarball:
+            executable = unpack_tarball(arguments.tarball, directory / "installation")
+        names, executable = arguments.names or list(SCENARIOS), executable or build_checkout()
+        return 0 if run_suite(executable, names, directory, arguments.seed, arguments.jobs) else 1
     # The history only grows, and a full collection of it would pause every client.
     gc.disable()
-    if arguments.mode == "local":
-        history = asyncio.run(audit_local_cluster(arguments, directory))
-    else:
-        history = asyncio.run(audit_running_cluster(arguments, directory))
-    violations = check_history(history)
+    # A TLS transport warns of each write after its peer was killed.
+    logging.getLogger("asyncio").setLevel(logging.ERROR)
+    modes = {"local": audit_local_cluster, "record": audit_running_cluster}
+    history = asyncio.run(modes.get(arguments.mode, audit_scenario)(arguments, directory))
+    violations = check_history(history) or check_planted_violations(history)
     print_report(history, violations)
     if violations:
         history.write_file(directory / "history.jsonl.gz")

@@ -4,9 +4,12 @@ import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
+from .compaction_checker import check_keyed_scans
+from .feature_checker import check_exact_trims, check_kafka_reads, check_restore, check_sites
 from .history import ACKNOWLEDGED, EXPIRED, RETRYABLE_OUTCOMES, UNKNOWN, History, Query, Violation
 from .library_checker import check_checkpoints, check_event_order, check_events_are_stored_once
 from .log_model import LogModel, RequestKey
+from .sync_checker import check_syncs
 
 
 def check_acknowledged_entries(model: LogModel) -> Iterator[str]:
@@ -167,6 +170,11 @@ CHECKS: dict[str, Callable[[LogModel], Iterator[str]]] = {
     "P7": check_client_order,
     "P8": check_final_replicas,
     "events": check_events_are_stored_once,
+    "kafka": check_kafka_reads,
+    "trims": check_exact_trims,
+    "sites": check_sites,
+    "restore": check_restore,
+    "P9": check_keyed_scans,
 }
 
 
@@ -178,4 +186,6 @@ def check_history(history: History) -> list[Violation]:
             violations += (Violation(promise, f"log {log}: {message}") for message in check(model))
     for message in check_checkpoints(history.checkpoint_calls):
         violations.append(Violation("checkpoints", message))
+    for trace in history.queue_traces:
+        violations += (Violation("syncs", message) for message in check_syncs(trace))
     return violations

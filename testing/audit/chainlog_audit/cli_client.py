@@ -20,7 +20,7 @@ FILLER_SAVE_COUNT = 11_000
 def _start_command(
     session: Session, executable: Path, log: int, *arguments: str
 ) -> contextlib.AbstractAsyncContextManager[asyncio.subprocess.Process]:
-    command = [str(executable), *arguments, "--bootstrap", ",".join(session.addresses)]
+    command = [str(executable), *arguments, "--bootstrap", session.format_bootstrap()]
     command += ["--topic", session.topic, "--log", str(log), "--json"]
     return start_client_process(command, session.security, asyncio.subprocess.PIPE)
 
@@ -105,7 +105,7 @@ class CliWriter:
 async def trigger_compactions(session: Session, executable: Path) -> None:
     """Appends many saves of one checkpoint every 20 s."""
     client_id = f"filler:{session.topic}:0:{session.routes[0].log_id}"
-    command = [str(executable), "append", "--bootstrap", ",".join(session.addresses)]
+    command = [str(executable), "append", "--bootstrap", session.format_bootstrap()]
     command += ["--topic", CHECKPOINT_TOPIC, "--log", "1", "--client-id", client_id]
     while not session.is_stopping:
         status = await session.fetch_status()
@@ -120,6 +120,7 @@ async def trigger_compactions(session: Session, executable: Path) -> None:
 async def run_cli_reader(session: Session, executable: Path, log: int) -> None:
     """Returns once the reader has printed every acknowledged offset after the writers stop."""
     arguments = ("read", "--follow", "--timeout", "10m")
+    start = time.monotonic()
     async with _start_command(session, executable, log, *arguments) as process:
         assert process.stdout and process.stderr
         errors = asyncio.create_task(process.stderr.read())
@@ -136,5 +137,5 @@ async def run_cli_reader(session: Session, executable: Path, log: int) -> None:
                 else:
                     session.record_failure("recovery", f"read ended at {offset=}: {message}")
                 return
-            record_rows(session, log, "chainlog read", offset, [json.loads(line)])
+            record_rows(session, log, "chainlog read", start, offset, [json.loads(line)])
             offset += 1

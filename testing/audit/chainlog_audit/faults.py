@@ -8,7 +8,8 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from .history import Outage
-from .processes import LocalCluster, ServerProcess, stop_processes
+from .local_cluster import LocalCluster
+from .processes import ServerProcess, stop_processes
 from .session import LOG_COUNT, Session
 
 RECOVERY_TIMEOUT_S = 45
@@ -19,13 +20,16 @@ IDLE_DELAY_S = 3.5
 DAMAGE_KINDS = ("wipe", "roll_back", "delete_files", "corrupt_files")
 
 
+Fault = Callable[[], Awaitable[None]]
+
+
 class FaultInjector:
     def __init__(self, session: Session, cluster: LocalCluster, generator: random.Random) -> None:
         self._session = session
         self._cluster = cluster
         self._generator = generator
         nodes, controllers = cluster.nodes, cluster.controllers
-        self.scenarios: dict[str, Callable[[], Awaitable[None]]] = {
+        self.scenarios: dict[str, Fault] = {
             "kill_head": partial(self._stop_head, signal.SIGKILL),
             "terminate_head": partial(self._stop_head, signal.SIGTERM),
             "pause_processes": self._pause_processes,
@@ -59,15 +63,22 @@ class FaultInjector:
                 remaining_names = list(names or self.scenarios)
                 self._generator.shuffle(remaining_names)
             name = remaining_names.pop()
-            self._record_fault(name)
-            await self.scenarios[name]()
-            self._cluster.start_processes()
-            is_whole = await self._session.wait_until_whole(RECOVERY_TIMEOUT_S, name)
-            if not self._check_processes(name) or not is_whole:
+            if not await self.inject_fault(name, self.scenarios[name]):
                 return
-        # Chains become whole without a spare or a controller that hangs at its start.
+        await self.wait_until_started()
+
+    async def inject_fault(self, name: str, fault: Fault) -> bool:
+        """Restarts the stopped processes afterwards, and returns whether the cluster recovers."""
+        self.record_fault(name)
+        await fault()
+        self._cluster.start_processes()
+        is_whole = await self._session.wait_until_whole(RECOVERY_TIMEOUT_S, name)
+        return self._check_processes(name) and is_whole
+
+    async def wait_until_started(self) -> None:
+        """Chains become whole without a spare or a controller that hangs at its start."""
         for process in self._cluster.processes:
-            if not await process.wait_until_listening(RECOVERY_TIMEOUT_S):
+            if process.address and not await process.wait_until_listening(RECOVERY_TIMEOUT_S):
                 self._session.record_failure("recovery", f"{process.name} has not started")
 
     def _check_processes(self, cause: str) -> bool:
@@ -78,35 +89,35 @@ class FaultInjector:
             self._session.record_failure("recovery", message)
         return not exited
 
-    def _record_fault(self, description: str) -> None:
+    def record_fault(self, description: str) -> None:
         self._session.history.faults.append((time.monotonic(), description))
         print(time.strftime("%H:%M:%S"), description, flush=True)
 
-    async def _sleep_up_to(self, duration_s: float) -> None:
+    async def sleep_up_to(self, duration_s: float) -> None:
         await asyncio.sleep(self._generator.uniform(0, duration_s))
 
-    def _choose_head(self) -> ServerProcess:
+    def choose_head(self) -> ServerProcess:
         address = self._session.get_head(self._generator.randrange(LOG_COUNT))
         nodes = self._cluster.nodes
         return next((node for node in nodes if node.address == address), nodes[0])
 
     async def _stop_head(self, signal_number: signal.Signals) -> None:
-        await stop_processes([self._choose_head()], signal_number)
-        await self._sleep_up_to(2)
+        await stop_processes([self.choose_head()], signal_number)
+        await self.sleep_up_to(2)
 
-    async def _pause_process(self, process: ServerProcess, max_duration_s: float) -> None:
+    async def pause_process(self, process: ServerProcess, max_duration_s: float) -> None:
         process.send_signal(signal.SIGSTOP)
-        await self._sleep_up_to(max_duration_s)
+        await self.sleep_up_to(max_duration_s)
         process.send_signal(signal.SIGCONT)
 
     async def _pause_processes(self) -> None:
         for _ in range(5):
-            victims = {self._choose_head(), self._generator.choice(self._cluster.processes)}
-            await asyncio.gather(*(self._pause_process(victim, 1) for victim in victims))
-            await self._sleep_up_to(0.3)
+            victims = {self.choose_head(), self._generator.choice(self._cluster.processes)}
+            await asyncio.gather(*(self.pause_process(victim, 1) for victim in victims))
+            await self.sleep_up_to(0.3)
 
     async def _terminate_head_and_controller(self) -> None:
-        victims = [self._choose_head(), self._generator.choice(self._cluster.controllers)]
+        victims = [self.choose_head(), self._generator.choice(self._cluster.controllers)]
         await stop_processes(victims, signal.SIGTERM)
 
     async def _slow_down_node(self) -> None:
@@ -114,7 +125,7 @@ class FaultInjector:
         victim = self._generator.choice(self._cluster.nodes)
         deadline = time.monotonic() + 12
         while time.monotonic() < deadline:
-            await self._pause_process(victim, 0.06)
+            await self.pause_process(victim, 0.06)
             await asyncio.sleep(0.005)
 
     @staticmethod
@@ -123,11 +134,11 @@ class FaultInjector:
         time.sleep(duration_s)
 
     async def _interrupt_idle_head(self, signal_number: signal.Signals) -> None:
-        victim = self._choose_head()
+        victim = self.choose_head()
         self._suspend_clients(IDLE_DELAY_S)
         victim.send_signal(signal_number)
         self._suspend_clients(self._generator.uniform(0, 1))
-        await self._sleep_up_to(1)
+        await self.sleep_up_to(1)
         if signal_number == signal.SIGKILL:
             await victim.wait_for_exit()
         else:
@@ -136,15 +147,15 @@ class FaultInjector:
     async def _overlap_faults(self) -> None:
         """Kills and pauses processes without waiting for the previous reconfiguration."""
         for _ in range(12):
-            victim = self._generator.choice([self._choose_head(), *self._cluster.processes])
+            victim = self._generator.choice([self.choose_head(), *self._cluster.processes])
             if self._generator.randrange(2):
                 await stop_processes([victim])
                 victim.start_process()
             else:
-                await self._pause_process(victim, 0.4)
-            await self._sleep_up_to(0.5)
+                await self.pause_process(victim, 0.4)
+            await self.sleep_up_to(0.5)
 
-    async def _record_outage(self, duration_s: float, reason: str) -> None:
+    async def record_outage(self, duration_s: float, reason: str) -> None:
         start = time.monotonic()
         await asyncio.sleep(duration_s)
         self._session.history.outages.append(Outage(start, time.monotonic(), reason))
@@ -157,17 +168,17 @@ class FaultInjector:
         self._suspend_clients(IDLE_DELAY_S)
         await self._kill_controller_majority()
         self._suspend_clients(CONTROLLER_LEASE_S)
-        await self._record_outage(1, "no controller majority while idle")
+        await self.record_outage(1, "no controller majority while idle")
 
     async def _lose_controller_majority(self) -> None:
         await self._kill_controller_majority()
         await asyncio.sleep(CONTROLLER_LEASE_S)
-        await self._record_outage(1, "no controller majority")
+        await self.record_outage(1, "no controller majority")
 
     async def _leave_one_node(self) -> None:
-        survivor = self._choose_head()
+        survivor = self.choose_head()
         await stop_processes([node for node in self._cluster.nodes if node is not survivor])
-        await self._record_outage(1.5, "one node")
+        await self.record_outage(1.5, "one node")
 
     async def _wipe_two_nodes(self) -> None:
         victims = self._generator.sample(self._cluster.nodes, 2)
@@ -181,23 +192,23 @@ class FaultInjector:
         ):
             for victim in victims:
                 victim.wipe_directory()
-            self._record_fault(f"  wiped {sorted(names)}")
+            self.record_fault(f"  wiped {sorted(names)}")
 
     async def _corrupt_running_node(self) -> None:
-        victim = self._choose_head()
-        self._record_fault(f"  {victim.name} {victim.corrupt_files(self._generator)}")
+        victim = self.choose_head()
+        self.record_fault(f"  {victim.name} {victim.corrupt_files(self._generator)}")
         await asyncio.sleep(2)
 
     async def _trim_log(self) -> None:
         await self._session.trim_log()
-        await self._sleep_up_to(0.5)
-        await stop_processes([self._choose_head()])
+        await self.sleep_up_to(0.5)
+        await stop_processes([self.choose_head()])
 
     async def _drain_node(self) -> None:
         """Kills a head while replicas move, and leaves further moves to the next scenario."""
-        node = self._choose_head().name
+        node = self.choose_head().name
         await self._session.send_admin_request(type="DrainNode", node=node, preview=False)
-        await self._sleep_up_to(2)
+        await self.sleep_up_to(2)
         await self._stop_head(signal.SIGKILL)
         self._cluster.start_processes()
         while not await self._session.send_admin_request(type="UndrainNode", node=node):
@@ -206,14 +217,14 @@ class FaultInjector:
         await self._session.send_admin_request(type="Rebalance", preview=False)
 
     async def _damage_head(self, kind: str, other_victims: list[ServerProcess]) -> None:
-        await self._damage_directory(self._choose_head(), kind, other_victims)
+        await self._damage_directory(self.choose_head(), kind, other_victims)
 
     async def _damage_controller(self, other_victims: list[ServerProcess]) -> None:
         victim = self._generator.choice(self._cluster.controllers)
         await self._damage_directory(victim, self._generator.choice(DAMAGE_KINDS), other_victims)
         # A reconfiguration needs a leader, and the wait lets the controller catch up.
         self._cluster.start_processes()
-        await stop_processes([self._choose_head()])
+        await stop_processes([self.choose_head()])
         await asyncio.sleep(3)
 
     async def _damage_directory(
@@ -221,7 +232,7 @@ class FaultInjector:
     ) -> None:
         if kind == "roll_back":
             await victim.create_backup()
-            await self._sleep_up_to(2)
+            await self.sleep_up_to(2)
         await stop_processes([victim, *other_victims])
         details: list[str] = []
         match kind:
@@ -233,8 +244,8 @@ class FaultInjector:
                 details = victim.delete_files(self._generator)
             case "corrupt_files":
                 details = victim.corrupt_files(self._generator)
-        self._record_fault(f"  {victim.name} {kind} {details}")
+        self.record_fault(f"  {victim.name} {kind} {details}")
         self._session.damaged_nodes.add(victim.name)
         # The damaged process starts first, which gives it a chance to decide alone.
         victim.start_process()
-        await self._sleep_up_to(2)
+        await self.sleep_up_to(2)

@@ -53,6 +53,16 @@ class Read:
     expected_offset: int
     first_offset: int
     entries: list[Entry]
+    start: float = float("-inf")
+
+
+class KafkaRead(NamedTuple):
+    """The offset and payload digest of each record of one poll, which shows no request ids."""
+
+    log: int
+    start: float
+    expected_offset: int
+    records: list[tuple[int, int]]
 
 
 QueryKind = Literal["latest", "latest_at_most", "start", "highest", "find", "time"]
@@ -126,6 +136,66 @@ class Replica(NamedTuple):
     end_offset: int
 
 
+class Trim(NamedTuple):
+    """At `time`, every node had reported a start of at least `offset`, or was no member."""
+
+    log: int
+    time: float
+    offset: int
+
+
+class Restore(NamedTuple):
+    """One log of a restored cluster. `entries` were read after the `retries`, by offset."""
+
+    log: int
+    archived_offset: int
+    retries: list[Append]
+    entries: dict[int, Entry]
+
+
+TOMBSTONE_DIGEST = -1
+
+
+@dataclass(slots=True)
+class KeyedWrite:
+    """An append to the compacted topic. `offset` is -1 unless it was acknowledged."""
+
+    log: int
+    key: str
+    payload_digest: int
+    start: float
+    offset: int = -1
+
+
+class KeyedRow(NamedTuple):
+    offset: int
+    key: str
+    payload_digest: int
+
+
+class KeyedScan(NamedTuple):
+    """A read of a compacted log from its start to at least `end_offset`."""
+
+    log: int
+    reader: str
+    start: float
+    end: float
+    end_offset: int
+    rows: list[KeyedRow]
+
+
+@dataclass(slots=True)
+class SystemCall:
+    """The indexes are line numbers of a trace. `is_output` marks a write to standard output."""
+
+    name: str
+    path: str
+    is_output: bool
+    payloads: list[str]
+    start_index: int
+    end_index: float = float("inf")
+
+
 class Violation(NamedTuple):
     promise: str
     message: str
@@ -138,6 +208,17 @@ class History:
     queries: list[Query] = field(default_factory=list)
     orders: list[SubmissionOrder] = field(default_factory=list)
     sequences: list[EventSequence] = field(default_factory=list)
+    # Events that are also in `sequences`, and keep their order across failed appends.
+    event_orders: list[EventSequence] = field(default_factory=list)
+    kafka_reads: list[KafkaRead] = field(default_factory=list)
+    trims: list[Trim] = field(default_factory=list)
+    restores: list[Restore] = field(default_factory=list)
+    keyed_writes: list[KeyedWrite] = field(default_factory=list)
+    keyed_scans: list[KeyedScan] = field(default_factory=list)
+    # The sites of the members, by log and epoch, if the nodes have sites.
+    epoch_sites: dict[tuple[int, int], list[str]] = field(default_factory=dict)
+    # One for each process of a disk queue.
+    queue_traces: list[list[SystemCall]] = field(default_factory=list)
     checkpoint_calls: list[CheckpointCall] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
     replicas: list[Replica] = field(default_factory=list)

@@ -35,9 +35,12 @@ def parse_entry(row: JsonObject) -> Entry:
     return create_entry(row["client_id"], int(row["request_id"]), payload)
 
 
-def record_rows(session: Session, log: int, node: str, offset: int, rows: list[JsonObject]) -> None:
+def record_rows(
+    session: Session, log: int, node: str, start: float, offset: int, rows: list[JsonObject]
+) -> None:
+    end = time.monotonic()
     for index, row in enumerate(rows):
-        read = Read(log, node, time.monotonic(), offset + index, row["offset"], [parse_entry(row)])
+        read = Read(log, node, end, offset + index, row["offset"], [parse_entry(row)], start)
         session.history.reads.append(read)
 
 
@@ -53,7 +56,7 @@ def _create_headers(security: ClientSecurity) -> dict[str, str]:
     return {"Authorization": f"Bearer {security.credential}"} if security.credential else {}
 
 
-def _send_request(
+def send_http_request(
     security: ClientSecurity, address: str, path: str, body: bytes | None
 ) -> list[JsonObject]:
     """Returns the JSON lines of the response, or none after a transport failure."""
@@ -100,7 +103,7 @@ async def _append_payloads(
         ).encode()
     path = f"/v1/topics/{session.topic}/{path}client_id={client_id}&log={log}"
     appends = [session.begin_append(log, create_entry(client_id, *row)) for row in payloads.items()]
-    rows = await asyncio.to_thread(_send_request, session.security, address, path, body)
+    rows = await asyncio.to_thread(send_http_request, session.security, address, path, body)
     if len(rows) == len(appends):
         for append, payload, row in zip(appends, payloads.values(), rows, strict=True):
             outcomes = {"acknowledged": ACKNOWLEDGED, "unknown": UNKNOWN}
@@ -112,11 +115,11 @@ async def _append_payloads(
     return all(append.outcome in (ACKNOWLEDGED, EXPIRED) for append in appends)
 
 
-async def _read_page(session: Session, address: str, log: int) -> None:
-    start, offset = time.monotonic(), max(0, session.end_offsets[log] - 5)
+async def read_page(session: Session, address: str, log: int, offset: int) -> None:
+    start = time.monotonic()
     path = f"/v1/topics/{session.topic}/logs/{log}/entries?from={offset}&count=50"
-    for page in await asyncio.to_thread(_send_request, session.security, address, path, None):
-        record_rows(session, log, address, offset, page.get("entries", []))
+    for page in await asyncio.to_thread(send_http_request, session.security, address, path, None):
+        record_rows(session, log, address, start, offset, page.get("entries", []))
         if page.get("error") == "OFFSET_OUT_OF_RANGE":
             query = Query(log, address, start, time.monotonic(), "latest_at_most", offset - 1)
             session.history.queries.append(query)
@@ -141,7 +144,8 @@ async def run_http_client(session: Session, generator: random.Random, log: int) 
             address = generator.choice(session.http_addresses)
             if await _append_payloads(session, address, log, client_id, payloads):
                 break
-        await _read_page(session, generator.choice(session.http_addresses), log)
+        offset = max(0, session.end_offsets[log] - 5)
+        await read_page(session, generator.choice(session.http_addresses), log, offset)
 
 
 async def run_http_follower(session: Session, generator: random.Random, log: int) -> None:
@@ -151,5 +155,6 @@ async def run_http_follower(session: Session, generator: random.Random, log: int
         address = generator.choice(session.http_addresses)
         offset = generator.randint(0, session.end_offsets[log])
         path = f"/v1/topics/{session.topic}/logs/{log}/follow?from={offset}"
+        start = time.monotonic()
         rows = await asyncio.to_thread(_read_stream, session.security, address, path)
-        record_rows(session, log, f"{address} follow", offset, rows)
+        record_rows(session, log, f"{address} follow", start, offset, rows)

@@ -23,7 +23,8 @@ def check_events_are_stored_once(model: LogModel) -> Iterator[str]:
 
 
 def check_event_order(model: LogModel) -> Iterator[str]:
-    for sequence in model.sequences:
+    orders = [order for order in model.history.event_orders if order.log == model.log]
+    for sequence in model.sequences + orders:
         previous_offset, missing_count = -1, 0
         for event in sequence.events:
             offsets = model.find_event_offsets(sequence, event)

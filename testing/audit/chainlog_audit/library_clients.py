@@ -6,38 +6,27 @@ import contextlib
 import itertools
 import random
 import shutil
-import subprocess
 import time
-from collections.abc import AsyncIterator
-from pathlib import Path
 
 from .history import ACKNOWLEDGED, CheckpointCall, Event, EventSequence, create_entry
-from .processes import start_client_process
+from .java_drivers import JavaDrivers
 from .session import LOG_COUNT, Session
-
-DRIVER_FILE = Path(__file__).resolve().parents[1] / "java/LibraryDriver.java"
 
 
 class LibraryClients:
-    def __init__(self, session: Session, executable: Path, output_directory: Path) -> None:
+    def __init__(self, session: Session, drivers: JavaDrivers) -> None:
         self._session = session
-        self._output_directory = output_directory
+        self._drivers = drivers
+        self._output_directory = drivers.output_directory
         self._event_numbers = itertools.count()
-        home = executable.resolve().parents[1]
-        java_home = subprocess.check_output([home / "bin/find-jdk"], text=True).strip()
-        self._command = [f"{java_home}/bin/java", "-Xmx256m", "-XX:+UseSerialGC"]
-        self._command += ["-XX:TieredStopAtLevel=1", "--enable-native-access=ALL-UNNAMED"]
-        self._command += ["-cp", f"{home}/lib/*", str(DRIVER_FILE)]
 
-    @contextlib.asynccontextmanager
-    async def _start_driver(
+    def _start_driver(
         self, mode: str, *arguments: str
-    ) -> AsyncIterator[asyncio.subprocess.Process]:
+    ) -> contextlib.AbstractAsyncContextManager[asyncio.subprocess.Process]:
         session = self._session
-        command = [*self._command, mode, ",".join(session.addresses), session.topic, *arguments]
-        with (self._output_directory / f"{mode}.log").open("ab") as errors:
-            async with start_client_process(command, session.security, errors.fileno()) as process:
-                yield process
+        return self._drivers.start_driver(
+            "LibraryDriver", mode, session.format_bootstrap(), session.topic, *arguments
+        )
 
     def _send_event(self, process: asyncio.subprocess.Process, log: int) -> Event:
         assert process.stdin
@@ -93,9 +82,16 @@ class LibraryClients:
                 return
             await asyncio.sleep(0.002)
 
-    async def run_producer(self, generator: random.Random, log: int) -> None:
-        """Abandons each failed append. All producers share one client id."""
+    async def run_producer(self, generator: random.Random, log: int, has_fencing: bool) -> None:
+        """Abandons each failed append. All producers share one client id.
+
+        Without `has_fencing`, as on release 1.1.0, an abandoned append may commit after later ones.
+        """
         events: list[Event] = []
+        if has_fencing:
+            self._session.history.event_orders.append(
+                EventSequence(log, "automatic", False, events)
+            )
         # The index of the first event that was submitted after each visible failure.
         boundaries = [0]
 

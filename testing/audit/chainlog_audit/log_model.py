@@ -52,7 +52,9 @@ class LogModel:
         self.unobserved_count = sum(index not in self.entries for index in range(self.trim_offset))
         self._payload_offsets: dict[tuple[str, int], list[int]] = defaultdict(list)
         for offset, entry in self.entries.items():
-            self._payload_offsets[entry.client_id, entry.payload_digest].append(offset)
+            # A Kafka producer's client id is its user name, "#" and its producer id.
+            client_name = entry.client_id.partition("#")[0]
+            self._payload_offsets[client_name, entry.payload_digest].append(offset)
 
         # The start of the first attempt that was not refused.
         self.send_times: dict[Entry, float] = {}

@@ -11,29 +11,46 @@ import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+from .network import LOOPBACK, Host
 from .security import ClientSecurity
-
-LOCAL_CLUSTER_SIZE = 4
 
 
 class ServerProcess:
-    def __init__(self, executable: Path, directory: Path, address: str, options: list[str]) -> None:
+    """`address` is empty without a port. Each start uses the present `executable`."""
+
+    def __init__(
+        self,
+        executable: Path,
+        directory: Path,
+        address: str,
+        arguments: list[str],
+        host: Host = LOOPBACK,
+    ) -> None:
+        self.executable = executable
         self.name = directory.name
         self.address = address
+        self.host = host
         self.data_directory = directory / "data"
         self.log_file = directory / "output.log"
         self._backup_directory = directory / "backup"
-        self._command = [str(executable), self.name.split("-")[0], "run", "--id", self.name]
-        self._command += ["--data-dir", str(self.data_directory), *options]
+        self._arguments = arguments
         self._process: subprocess.Popen[bytes] | None = None
         directory.mkdir(parents=True)
 
     def start_process(self) -> None:
         if self._process is None:
+            command = [*self.host.prefix, str(self.executable), *self._arguments]
             with self.log_file.open("ab") as output:
                 self._process = subprocess.Popen(
-                    self._command, stdin=subprocess.DEVNULL, stdout=output, stderr=output
+                    command, stdin=subprocess.DEVNULL, stdout=output, stderr=output
                 )
+
+    def set_processors(self, processors: set[int]) -> None:
+        """Confines the threads of the running process, and those that they start."""
+        if self._process is not None:
+            for task in Path(f"/proc/{self._process.pid}/task").iterdir():
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(task.name), processors)
 
     def send_signal(self, signal_number: signal.Signals) -> None:
         if self._process is not None:
@@ -104,47 +121,6 @@ class ServerProcess:
         return generator.sample(paths, generator.randint(1, (len(paths) + 1) // 2))
 
 
-class LocalCluster:
-    """Each process has three consecutive ports on loopback, the controllers first."""
-
-    def __init__(
-        self,
-        executable: Path,
-        directory: Path,
-        base_port: int,
-        controller_count: int,
-        common_options: list[str],
-    ) -> None:
-        ports = [base_port + 3 * index for index in range(controller_count + LOCAL_CLUSTER_SIZE)]
-        peers = ",".join(
-            f"controller-{index}=127.0.0.1:{port}:{port + 1}"
-            for index, port in enumerate(ports[:controller_count])
-        )
-        self.controllers = [
-            ServerProcess(
-                executable,
-                directory / f"controller-{index}",
-                f"127.0.0.1:{port}",
-                ["--peers", peers, *common_options],
-            )
-            for index, port in enumerate(ports[:controller_count])
-        ]
-        self.nodes: list[ServerProcess] = []
-        for index, port in enumerate(ports[controller_count:]):
-            address = f"127.0.0.1:{port}"
-            options = ["--controllers", ",".join(peer.address for peer in self.controllers)]
-            options += ["--client-address", address, "--peer-address", f"127.0.0.1:{port + 1}"]
-            options += ["--http-address", f"127.0.0.1:{port + 2}", *common_options]
-            self.nodes.append(
-                ServerProcess(executable, directory / f"node-{index}", address, options)
-            )
-        self.processes = self.controllers + self.nodes
-
-    def start_processes(self) -> None:
-        for process in self.processes:
-            process.start_process()
-
-
 @contextlib.asynccontextmanager
 async def start_client_process(
     command: list[str], security: ClientSecurity, stderr: int
@@ -160,6 +136,13 @@ async def start_client_process(
         if process.returncode is None:
             process.kill()
         await process.wait()
+
+
+async def run_command(command: list[str], security: ClientSecurity) -> tuple[int, str, str]:
+    """Returns the exit status, standard output and standard error."""
+    async with start_client_process(command, security, asyncio.subprocess.PIPE) as process:
+        output, errors = await process.communicate(b"")
+        return await process.wait(), output.decode(), errors.decode()
 
 
 async def stop_processes(

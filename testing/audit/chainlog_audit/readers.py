@@ -32,7 +32,7 @@ def _record_entries(
     for index, batch in enumerate(response.batches):
         if index and batch.first_offset != offset:
             session.record_failure("P3", f"{node} sent offset {batch.first_offset} for {offset}")
-        read = Read(log, node, time.monotonic(), offset, batch.first_offset, batch.entries)
+        read = Read(log, node, time.monotonic(), offset, batch.first_offset, batch.entries, start)
         offset = batch.first_offset + len(batch.entries)
         session.history.reads.append(read)
         session.history.batches.add((log, batch.epoch, batch.first_offset, offset))
@@ -42,7 +42,7 @@ def _record_entries(
     return offset
 
 
-async def _read_entries(session: Session, log: int, node: str, offset: int, count: int) -> int:
+async def read_entries(session: Session, log: int, node: str, offset: int, count: int) -> int:
     start = time.monotonic()
     body = struct.pack(">iqii", session.routes[log].log_id, offset, count, MAX_READ_BYTES)
     response = await session.get_connection(node).send_request(RequestType.READ, body)
@@ -51,7 +51,7 @@ async def _read_entries(session: Session, log: int, node: str, offset: int, coun
     return _record_entries(session, log, node, start, offset, response)
 
 
-async def _fetch_offset_range(session: Session, log: int, node: str) -> tuple[int, ...]:
+async def fetch_offset_range(session: Session, log: int, node: str) -> tuple[int, ...]:
     start = time.monotonic()
     body = struct.pack(">i", session.routes[log].log_id)
     response = await session.get_connection(node).send_request(RequestType.GET_OFFSET_RANGE, body)
@@ -95,16 +95,17 @@ async def _query_time(session: Session, node: str, generator: random.Random) -> 
 
 
 async def _send_query(session: Session, generator: random.Random) -> None:
-    log, node = generator.randrange(LOG_COUNT), generator.choice(session.addresses)
+    log = generator.randrange(LOG_COUNT)
+    node = generator.choice(session.addresses + session.gateway_addresses)
     end_offset = session.end_offsets[log]
     match generator.randrange(6):
         case 0:
-            await _fetch_offset_range(session, log, node)
+            await fetch_offset_range(session, log, node)
         case 1:
-            await _read_entries(session, log, node, generator.randint(0, end_offset), 20)
+            await read_entries(session, log, node, generator.randint(0, end_offset), 20)
         case 2:
             offset = max(0, end_offset + generator.randint(-3, 3))
-            await _read_entries(session, log, node, offset, 20)
+            await read_entries(session, log, node, offset, 20)
         case 3 if session.history.reads:
             await _query_time(session, node, generator)
         case _ if session.history.appends:
@@ -123,7 +124,7 @@ async def follow_log(session: Session, generator: random.Random, log: int) -> No
     offset = 0
     while not session.is_stopping:
         await asyncio.sleep(0.05)
-        address = generator.choice(session.addresses)
+        address = generator.choice(session.addresses + session.gateway_addresses)
         connection = Connection(address, session.history, session.security)
         responses: asyncio.Queue[Response] = asyncio.Queue()
         log_id, start = session.routes[log].log_id, time.monotonic()
@@ -146,7 +147,7 @@ async def follow_log(session: Session, generator: random.Random, log: int) -> No
         timer.cancel()
         connection.close_connection()
         if response.outcome == "OFFSET_TRIMMED":
-            offset = max([offset, *(await _fetch_offset_range(session, log, address))[:1]])
+            offset = max([offset, *(await fetch_offset_range(session, log, address))[:1]])
 
 
 async def read_replicas(session: Session, log: int) -> None:
@@ -155,12 +156,12 @@ async def read_replicas(session: Session, log: int) -> None:
     while len(completed_nodes) < 3:
         await asyncio.sleep(0.1)
         for node in set(session.routes[log].addresses) - completed_nodes:
-            if offset_range := await _fetch_offset_range(session, log, node):
+            if offset_range := await fetch_offset_range(session, log, node):
                 offset, end_offset = offset_range
                 previous_offset = -1
                 while previous_offset < offset < end_offset:
                     previous_offset = offset
-                    offset = await _read_entries(session, log, node, offset, 5000)
+                    offset = await read_entries(session, log, node, offset, 5000)
                 if offset >= end_offset:
                     session.history.replicas.append(Replica(log, node, *offset_range))
                     completed_nodes.add(node)

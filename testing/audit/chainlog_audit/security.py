@@ -19,11 +19,19 @@ class ClientSecurity:
             self.environment["CHAINLOG_CREDENTIAL_FILE"] = str(credential_file)
 
 
-def create_local_security(executable: Path, member_directory: Path) -> ClientSecurity:
-    """Writes `member_directory` for loopback, and an authority and a credential beside it."""
+def create_certificate(executable: Path, directory: Path, hosts: list[str], *options: str) -> None:
+    """Writes the security directory `directory`, and an authority beside it if there is none."""
+    command = [str(executable), "certificate", "create", "--hosts", ",".join(hosts), *options]
+    command += ["--authority", str(directory.with_name("authority")), "--out", str(directory)]
+    subprocess.check_output(command)
+
+
+def create_local_security(
+    executable: Path, member_directory: Path, hosts: list[str]
+) -> ClientSecurity:
+    """Writes `member_directory`, and a credential for everything beside it."""
+    create_certificate(executable, member_directory, hosts)
     authority = ["--authority", str(member_directory.with_name("authority"))]
-    member = ["--out", str(member_directory), "--hosts", "127.0.0.1"]
-    subprocess.check_output([executable, "certificate", "create", *authority, *member])
     grant = ["--allow", "append,read,admin", "--topics", "*", "--client-id", "*"]
     credential = subprocess.check_output([executable, "credential", "issue", *authority, *grant])
     credential_file = member_directory.with_name("credential")

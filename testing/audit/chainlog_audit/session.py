@@ -3,7 +3,7 @@
 import asyncio
 import json
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any
 
 from .connection import Connection
@@ -24,6 +24,7 @@ class Session:
         self.security = security
         self.addresses = addresses
         self.http_addresses: list[str] = []
+        self.gateway_addresses: list[str] = []
         self.topic = topic
         self.damaged_nodes: set[str] = set()
         self._chain_history = ChainHistory()
@@ -71,6 +72,10 @@ class Session:
             self._connections[address, owner] = connection
         return connection
 
+    def format_bootstrap(self) -> str:
+        """The client library uses the gateways if there are any."""
+        return ",".join(self.gateway_addresses or self.addresses)
+
     def get_head(self, log: int) -> str | None:
         return next(iter(self.routes[log].addresses), None)
 
@@ -88,7 +93,8 @@ class Session:
     def send_append(
         self, connection: Connection, log: int, entry: Entry, payload: bytes, previous_id: int = -1
     ) -> asyncio.Future[Response]:
-        append = self.begin_append(log, entry, connection.address)
+        is_node = connection.address in self.addresses
+        append = self.begin_append(log, entry, connection.address if is_node else "")
 
         def record_response(future: asyncio.Future[Response]) -> None:
             self._append_responses.remove(future)
@@ -134,25 +140,46 @@ class Session:
                     return answer
         return None
 
-    async def fetch_status(self) -> JsonObject | None:
-        answer = await self.send_admin_request(type="GetStatus", after_change_sequence=1 << 62)
+    async def fetch_status(self, has_changes: bool = False) -> JsonObject | None:
+        answer = await self.send_admin_request(
+            type="GetStatus", after_change_sequence=0 if has_changes else 1 << 62
+        )
         return answer.get("status") if answer else None
 
-    async def create_topics(self, node_count: int) -> None:
-        """Waits for `node_count` nodes, creates the topics and waits for the routes."""
-        while not (status := await self.fetch_status()) or len(status["nodes"]) < node_count:
+    async def wait_for_status(self, condition: Callable[[JsonObject], bool] = bool) -> JsonObject:
+        while not (status := await self.fetch_status()) or not condition(status):
             await asyncio.sleep(0.2)
-        self.addresses = [node["address"] for node in status["nodes"]]
-        self.http_addresses = [n["http_address"] for n in status["nodes"] if n["http_address"]]
-        for address in self.addresses:
-            self.start_task(self.poll_routes(address))
-        while not await self._create_topic(CHECKPOINT_TOPIC, 2):
-            await asyncio.sleep(0.2)
-        while len(self.routes) < LOG_COUNT:
-            await self._create_topic(self.topic, LOG_COUNT)
+        return status
+
+    async def apply_change(self, **fields: object) -> None:
+        """Repeats the request until it is applied. The caller sets the timeout."""
+        while not (answer := await self.send_admin_request(**fields)) or not answer.get("applied"):
             await asyncio.sleep(0.2)
 
-    async def _create_topic(self, topic: str, log_count: int) -> JsonObject | None:
+    async def discover_servers(self) -> None:
+        """Waits for as many nodes and gateways as there are addresses, and then polls routes."""
+        status = await self.wait_for_status(
+            lambda status: (
+                len(status["nodes"]) >= len(self.addresses)
+                and len(status.get("gateways", [])) >= len(self.gateway_addresses)
+            )
+        )
+        self.addresses = [node["address"] for node in status["nodes"]]
+        servers = status["gateways" if self.gateway_addresses else "nodes"]
+        self.http_addresses = [row["http_address"] for row in servers if row["http_address"]]
+        for address in self.addresses:
+            self.start_task(self.poll_routes(address))
+
+    async def create_topics(self, **topic_fields: object) -> None:
+        """Creates the topics, and waits for the routes."""
+        await self.discover_servers()
+        while not await self.create_topic(CHECKPOINT_TOPIC, 2):
+            await asyncio.sleep(0.2)
+        while len(self.routes) < LOG_COUNT:
+            await self.create_topic(self.topic, LOG_COUNT, **topic_fields)
+            await asyncio.sleep(0.2)
+
+    async def create_topic(self, topic: str, log_count: int, **fields: object) -> JsonObject | None:
         return await self.send_admin_request(
             type="CreateTopic",
             topic=topic,
@@ -161,6 +188,7 @@ class Session:
             min_chain_length=2,
             retention_bytes=0,
             retention_ms=0,
+            **fields,
         )
 
     async def set_retention(self, age_s: float) -> None:
@@ -168,13 +196,7 @@ class Session:
         if age_s:
             self.history.retention_ages_s = dict.fromkeys(range(LOG_COUNT), age_s)
         limits = {"retention_bytes": 0, "retention_ms": int(age_s * 1000)}
-        while True:
-            answer = await self.send_admin_request(
-                type="SetRetention", topic=self.topic, preview=False, **limits
-            )
-            if answer and answer.get("applied"):
-                return
-            await asyncio.sleep(0.2)
+        await self.apply_change(type="SetRetention", topic=self.topic, preview=False, **limits)
 
     async def trim_log(self) -> bool:
         """Returns whether a controller leader answered."""

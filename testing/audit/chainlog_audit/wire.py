@@ -96,10 +96,21 @@ def encode_frame(request_type: RequestType, correlation_id: int, body: bytes) ->
     return struct.pack(">iBi", len(body) + 5, request_type, correlation_id) + body
 
 
-def encode_append(log_id: int, previous_request_id: int, entry: Entry, payload: bytes) -> bytes:
+def encode_append(
+    log_id: int, previous_request_id: int, entry: Entry, payload: bytes, extension: bytes = b""
+) -> bytes:
     client_id = entry.client_id.encode()
-    fields = (len(payload), compute_crc32c(payload), entry.request_id, len(client_id))
-    return struct.pack(">iqiIqB", log_id, previous_request_id, *fields) + client_id + payload
+    length_field = bool(extension) << 24 | len(payload)
+    fields = (length_field, compute_crc32c(payload), entry.request_id, len(client_id))
+    header = struct.pack(">iqiIqB", log_id, previous_request_id, *fields)
+    return header + client_id + payload + extension
+
+
+def encode_key_extension(key: str, is_tombstone: bool) -> bytes:
+    fields = struct.pack(">BH", 1, len(key.encode())) + key.encode()
+    if is_tombstone:
+        fields += struct.pack(">BH", 3, 0)
+    return struct.pack(">HI", len(fields), compute_crc32c(fields)) + fields
 
 
 class _Decoder:

@@ -2,27 +2,41 @@
 
 import asyncio
 import random
-from collections.abc import Awaitable, Callable
-from pathlib import Path
-from typing import NamedTuple
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, NamedTuple
 
 from .cli_client import CliWriter, run_cli_reader, trigger_compactions
 from .http_client import run_http_client, run_http_follower
+from .java_drivers import JavaDrivers
 from .library_clients import LibraryClients
 from .readers import follow_log, read_replicas, send_queries
 from .session import LOG_COUNT, TRIMMED_LOG, Session
-from .writers import PipelinedWriter, generate_request_ids, repeat_appends, send_conflicting_appends
+from .writers import (
+    GatewayWriter,
+    PipelinedWriter,
+    generate_request_ids,
+    repeat_appends,
+    send_conflicting_appends,
+)
 
 STARTUP_TIMEOUT_S = 90
 
 
+Client = Coroutine[Any, Any, None]
+
+
 class WorkloadOptions(NamedTuple):
-    """Without `executable`, neither the command line nor the client library is used."""
+    """Without `drivers`, neither the command line nor the client library is used.
+
+    `has_fencing` is false if a node may run release 1.1.0. `prepare_clients` runs once the topics
+    exist, and returns further clients.
+    """
 
     seed: int
-    executable: Path | None
-    output_directory: Path
-    retention_age_s: float
+    drivers: JavaDrivers | None
+    retention_age_s: float = 0
+    has_fencing: bool = True
+    prepare_clients: Callable[[], Awaitable[list[Client]]] | None = None
 
 
 async def _maintain_retention(session: Session, age_s: float) -> None:
@@ -33,7 +47,7 @@ async def _maintain_retention(session: Session, age_s: float) -> None:
     await session.set_retention(0)
 
 
-def _start_clients(session: Session, options: WorkloadOptions) -> list[asyncio.Task[None]]:
+def _create_clients(session: Session, options: WorkloadOptions) -> list[Client]:
     seeds = random.Random(options.seed)
 
     def create_generator() -> random.Random:
@@ -48,24 +62,32 @@ def _start_clients(session: Session, options: WorkloadOptions) -> list[asyncio.T
             request_ids = generate_request_ids(create_generator(), is_shuffled=index == 1)
             writer = PipelinedWriter(session, log, f"writer-{log}-{index}")
             clients.append(writer.run_client(create_generator(), request_ids))
+        if session.gateway_addresses:
+            request_ids = generate_request_ids(create_generator(), is_shuffled=log % 2 == 1)
+            writer = GatewayWriter(session, log, f"forwarded-{log}")
+            clients.append(writer.run_client(create_generator(), request_ids))
         clients.append(follow_log(session, create_generator(), log))
         if session.http_addresses:
             clients.append(run_http_client(session, create_generator(), log))
             clients.append(run_http_follower(session, create_generator(), log))
     if options.retention_age_s:
         clients.append(_maintain_retention(session, options.retention_age_s))
-    if executable := options.executable:
+    if options.drivers:
+        executable = options.drivers.executable
         # Most faults exceed the first timeout, and none exceeds the second.
         for timeout_s in (2, 600):
             cli_writer = CliWriter(session, create_generator(), executable, timeout_s)
             clients.append(cli_writer.run_client())
         clients.append(run_cli_reader(session, executable, 0))
         clients.append(trigger_compactions(session, executable))
-        library = LibraryClients(session, executable, options.output_directory)
+        library = LibraryClients(session, options.drivers)
         clients.append(library.run_queue(create_generator()))
         clients.append(library.run_checkpoints(create_generator()))
-        clients += (library.run_producer(create_generator(), TRIMMED_LOG) for _ in range(2))
-    return [session.start_task(client) for client in clients]
+        for _ in range(2):
+            clients.append(
+                library.run_producer(create_generator(), TRIMMED_LOG, options.has_fencing)
+            )
+    return clients
 
 
 async def record_history(
@@ -75,11 +97,13 @@ async def record_history(
     run_faults: Callable[[], Awaitable[None]],
 ) -> None:
     try:
-        await asyncio.wait_for(session.create_topics(len(session.addresses)), STARTUP_TIMEOUT_S)
+        async with asyncio.timeout(STARTUP_TIMEOUT_S):
+            await session.create_topics()
+            added_clients = await options.prepare_clients() if options.prepare_clients else []
     except TimeoutError:
         session.record_failure("recovery", f"no topic {STARTUP_TIMEOUT_S} s after the start")
         return
-    clients = _start_clients(session, options)
+    clients = list(map(session.start_task, _create_clients(session, options) + added_clients))
     if await session.wait_until_whole(STARTUP_TIMEOUT_S, "the start"):
         print(f"recording topic {session.topic}", flush=True)
         await run_faults()

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+import time
 from collections import deque
 from collections.abc import Iterator
 
@@ -12,6 +13,7 @@ from .session import LOG_COUNT, Session
 from .wire import Response
 
 WINDOW_SIZE = 64
+GATEWAY_TIMEOUT_S = 0.15
 
 
 def create_payload(generator: random.Random) -> bytes:
@@ -66,9 +68,12 @@ class PipelinedWriter:
                     self._pending.popleft()
                 self._responses.clear()
 
+    def _select_address(self) -> str | None:
+        return self._session.get_head(self._order.log)
+
     def _send_pending(self) -> None:
         log = self._order.log
-        head = self._session.get_head(log)
+        head = self._select_address()
         if head is None:
             return
         # The previous connection stays open, so that a former head's responses are recorded.
@@ -83,10 +88,29 @@ class PipelinedWriter:
             )
 
 
+class GatewayWriter(PipelinedWriter):
+    """Leaves a gateway whose answer is late, so that several forward the same appends."""
+
+    _gateway_index = 0
+    _progress_time = 0.0
+    _oldest_append: tuple[Entry, bytes] | None = None
+
+    def _select_address(self) -> str | None:
+        oldest_append = self._pending[0] if self._pending else None
+        is_late = time.monotonic() - self._progress_time > GATEWAY_TIMEOUT_S
+        if oldest_append is not self._oldest_append or not oldest_append:
+            self._oldest_append, self._progress_time = oldest_append, time.monotonic()
+        elif is_late:
+            self._gateway_index += 1
+            self._progress_time = time.monotonic()
+        addresses = self._session.gateway_addresses
+        return addresses[self._gateway_index % len(addresses)]
+
+
 def _choose_connection(session: Session, generator: random.Random, log: int) -> Connection:
     """Returns a connection to the head, or in one of four calls to any node."""
     head = session.get_head(log) if generator.randrange(4) else None
-    address = head or generator.choice(session.addresses)
+    address = head or generator.choice(session.addresses + session.gateway_addresses)
     return session.get_connection(address, f"probe-{generator.randrange(2)}")
 
 

@@ -12,8 +12,13 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
 /**
  * Turns lines of standard input into calls of the client library, and prints their results. It
@@ -40,6 +45,7 @@ final class LibraryDriver {
     var driver = new LibraryDriver(arguments[1], arguments[2], arguments[3]);
     switch (arguments[0]) {
       case "queue" -> driver.enqueueEvents(Path.of(arguments[4]));
+      case "shared-queue" -> driver.enqueueConcurrently(Path.of(arguments[4]));
       case "producer" -> driver.appendEvents();
       case "checkpoints" -> driver.accessCheckpoints();
       default -> throw new IllegalArgumentException("unknown mode=" + arguments[0]);
@@ -48,14 +54,49 @@ final class LibraryDriver {
 
   /** Input: LOG PAYLOAD. At its end, the queue is drained. */
   private void enqueueEvents(Path directory) throws IOException, InterruptedException {
-    try (var queue = DiskQueue.open(directory, 1L << 30, options.build(), clientId, result -> {})) {
+    try (var queue = openQueue(directory)) {
       for (String line; (line = input.readLine()) != null; ) {
         String[] fields = line.split(" ");
         System.out.println(queue.enqueueEvent(parseLog(fields[0]), fields[1].getBytes(UTF_8)));
       }
-      if (!queue.waitUntilSent(Duration.ofHours(1))) {
-        throw new IOException("the queue has pendingBytes=" + queue.getPendingBytes());
+      drainQueue(queue);
+    }
+  }
+
+  /** Input: THREAD LOG PAYLOAD. Output: the process id, and then each confirmed payload. */
+  private void enqueueConcurrently(Path directory) throws Exception {
+    System.out.println(ProcessHandle.current().pid());
+    var threads = new HashMap<String, ExecutorService>();
+    var results = new ArrayList<Future<?>>();
+    try (var queue = openQueue(directory)) {
+      for (String line; (line = input.readLine()) != null; ) {
+        String[] fields = line.split(" ");
+        Callable<?> call =
+            () -> {
+              queue.enqueueEvent(parseLog(fields[1]), fields[2].getBytes(UTF_8));
+              System.out.println(fields[2]);
+              return null;
+            };
+        results.add(
+            threads
+                .computeIfAbsent(fields[0], unused -> Executors.newSingleThreadExecutor())
+                .submit(call));
       }
+      threads.values().forEach(ExecutorService::close);
+      for (Future<?> result : results) {
+        result.get();
+      }
+      drainQueue(queue);
+    }
+  }
+
+  private DiskQueue openQueue(Path directory) throws IOException {
+    return DiskQueue.open(directory, 1L << 30, options.build(), clientId, result -> {});
+  }
+
+  private static void drainQueue(DiskQueue queue) throws IOException, InterruptedException {
+    if (!queue.waitUntilSent(Duration.ofHours(1))) {
+      throw new IOException("the queue has pendingBytes=" + queue.getPendingBytes());
     }
   }
 

@@ -1,0 +1,25 @@
+"""Deployments with their own clients and faults. Each runs in a private network namespace."""
+
+from .archive import ArchiveScenario
+from .base import Scenario
+from .compaction import CompactionScenario
+from .gateways import GatewayScenario
+from .nodes import NetworkScenario, ProcessScenario, StarvationScenario
+from .queue import QueueScenario
+from .sites import SiteScenario
+from .trims import TrimScenario
+from .upgrade import UpgradeScenario
+
+# The longest come first, so that parallel runs end together.
+SCENARIOS: dict[str, type[Scenario]] = {
+    "processes": ProcessScenario,
+    "sites": SiteScenario,
+    "archive": ArchiveScenario,
+    "upgrade": UpgradeScenario,
+    "gateways": GatewayScenario,
+    "network": NetworkScenario,
+    "trims": TrimScenario,
+    "compaction": CompactionScenario,
+    "starvation": StarvationScenario,
+    "queue": QueueScenario,
+}
