@@ -14,7 +14,9 @@ def check_kafka_reads(model: LogModel) -> Iterator[str]:
     for read in model.history.kafka_reads:
         if read.log != model.log:
             continue
-        for expected_offset, (offset, digest) in enumerate(read.records, read.expected_offset):
+        for expected_offset, (offset, request, digest) in enumerate(
+            read.records, read.expected_offset
+        ):
             entry = model.entries.get(offset)
             if offset != expected_offset:
                 yield f"a consumer at offset {expected_offset} got offset {offset}"
@@ -23,6 +25,8 @@ def check_kafka_reads(model: LogModel) -> Iterator[str]:
                 continue
             if entry is None or entry.payload_digest != digest:
                 yield f"a consumer got {digest=} at offset {offset}, which holds {entry}"
+            elif request not in ("", f"{entry.client_id}/{entry.request_id}"):
+                yield f"a consumer got {request=} at offset {offset}, which holds {entry}"
 
 
 def check_exact_trims(model: LogModel) -> Iterator[str]:

@@ -56,13 +56,21 @@ class Read:
     start: float = float("-inf")
 
 
+class KafkaRecord(NamedTuple):
+    """`request` is the header `chainlog-request`, or empty."""
+
+    offset: int
+    request: str
+    payload_digest: int
+
+
 class KafkaRead(NamedTuple):
-    """The offset and payload digest of each record of one poll, which shows no request ids."""
+    """The records of one log from one poll."""
 
     log: int
     start: float
     expected_offset: int
-    records: list[tuple[int, int]]
+    records: list[KafkaRecord]
 
 
 QueryKind = Literal["latest", "latest_at_most", "start", "highest", "find", "time"]

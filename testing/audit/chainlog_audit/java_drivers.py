@@ -24,6 +24,7 @@ class JavaDrivers:
         subprocess.run([f"{java_home}/bin/javac", *class_path, "-d", classes, *sources], check=True)
         self._command = [f"{java_home}/bin/java", "-Xmx256m", "-XX:+UseSerialGC", *class_path]
         self._command += ["-XX:TieredStopAtLevel=1", "--enable-native-access=ALL-UNNAMED"]
+        self._command.append("-Dstdout.encoding=UTF-8")
 
     @contextlib.asynccontextmanager
     async def start_driver(

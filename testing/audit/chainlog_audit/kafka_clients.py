@@ -12,6 +12,7 @@ from .history import (
     Event,
     EventSequence,
     KafkaRead,
+    KafkaRecord,
     KeyedRow,
     KeyedScan,
     Query,
@@ -100,7 +101,7 @@ class KafkaClients:
             case "scan":
                 history.keyed_scans.append(KeyedScan(log, "Kafka", start, end, offset, rows))
             case "tail" | "replay":
-                records = [(row.offset, row.payload_digest) for row in rows]
+                records = [KafkaRecord(*row) for row in rows]
                 history.kafka_reads.append(KafkaRead(log, start, offset, records))
                 if kind == "tail":
                     self._tail_offsets[log] = rows[-1].offset + 1

@@ -104,7 +104,15 @@ def _lose_events(model: LogModel) -> Changes:
 def _change_kafka_record(model: LogModel) -> Changes:
     for read in reversed(model.history.kafka_reads):
         if read.log == model.log:
-            yield {"kafka_reads": [read._replace(records=[(read.expected_offset, 1)])]}
+            record = read.records[0]._replace(payload_digest=1)
+            yield {"kafka_reads": [read._replace(records=[record])]}
+
+
+def _change_kafka_request(model: LogModel) -> Changes:
+    for read in reversed(model.history.kafka_reads):
+        if read.log == model.log and read.records[0].offset in model.entries:
+            record = read.records[0]._replace(request="planted/1")
+            yield {"kafka_reads": [read._replace(records=[record])]}
 
 
 def _skip_kafka_record(model: LogModel) -> Changes:
@@ -174,6 +182,7 @@ PLANTED_VIOLATIONS: dict[Callable[[LogModel], Changes], str] = {
     _shorten_replica: "P8",
     _lose_events: "events",
     _change_kafka_record: "kafka",
+    _change_kafka_request: "kafka",
     _skip_kafka_record: "kafka",
     _serve_trimmed_entry: "trims",
     _merge_sites: "sites",

@@ -31,7 +31,8 @@ def run_suite(
     options = ["--chainlog", str(executable), "--seed", str(seed)]
     if "upgrade" in names:
         options += ["--previous-chainlog", str(build_previous_release())]
-    environment = {"CHAINLOG_JAVA_OPTS": "-Xmx512m", **os.environ}
+    # The optimizing compiler of each restarted server would take most of the processors.
+    environment = {"CHAINLOG_JAVA_OPTS": "-Xmx512m -XX:TieredStopAtLevel=1", **os.environ}
 
     def run_scenario(name: str) -> bool:
         command = ["unshare", "--net", sys.executable, "-B", "-m", "chainlog_audit", "scenario"]

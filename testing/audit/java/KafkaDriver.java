@@ -21,6 +21,7 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -28,7 +29,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /**
  * Runs Kafka's Java clients and prints what they get, without checks. Arguments: MODE BOOTSTRAP
  * TOPIC. A line is {@code result INDEX OFFSET OUTCOME}, or {@code KIND LOG START_NANOS OFFSET} and
- * then {@code OFFSET:KEY:DIGEST} for each record. The process exits at any unexpected exception.
+ * then {@code OFFSET:NAME:DIGEST} for each record, whose name is its key or else its request.
+ * The process exits at any unexpected exception.
  */
 final class KafkaDriver {
   private static final int LOG_COUNT = 4;
@@ -173,6 +175,7 @@ final class KafkaDriver {
 
   private KafkaConsumer<String, byte[]> createConsumer(int fetchBytes) {
     var consumerSettings = new HashMap<>(settings);
+    consumerSettings.put("client.id", "with-request-ids-" + random.nextInt(Integer.MAX_VALUE));
     consumerSettings.put("auto.offset.reset", "none");
     consumerSettings.put("max.partition.fetch.bytes", fetchBytes);
     consumerSettings.put("max.poll.records", Integer.MAX_VALUE);
@@ -186,14 +189,20 @@ final class KafkaDriver {
       long startNanos,
       long[] positions,
       List<ConsumerRecord<String, byte[]>> records) {
-    printLine(kind, partition, startNanos, positions[partition.partition()], formatRecords(records));
-    positions[partition.partition()] = records.getLast().offset() + 1;
+    int log = partition.partition();
+    printLine(kind, partition, startNanos, positions[log], formatRecords(records));
+    positions[log] = records.getLast().offset() + 1;
   }
 
   private static String formatRecords(List<ConsumerRecord<String, byte[]>> records) {
-    return records.stream()
-        .map(record -> " " + record.offset() + ":" + record.key() + ":" + computeDigest(record.value()))
-        .collect(Collectors.joining());
+    return records.stream().map(KafkaDriver::formatRecord).collect(Collectors.joining());
+  }
+
+  private static String formatRecord(ConsumerRecord<String, byte[]> record) {
+    Header header = record.headers().lastHeader("chainlog-request");
+    String request = header == null ? "" : new String(header.value(), UTF_8);
+    String name = record.key() == null ? request : record.key();
+    return " " + record.offset() + ":" + name + ":" + computeDigest(record.value());
   }
 
   private static long computeDigest(byte[] value) {

@@ -95,7 +95,9 @@ class Scenario:
         """The scenario fails if a count is 0."""
         evidence = {"changes of a head": self.count_head_changes()}
         if self.topology.has_kafka:
-            evidence["Kafka records read"] = sum(len(r.records) for r in self.history.kafka_reads)
+            records = [record for read in self.history.kafka_reads for record in read.records]
+            evidence["Kafka records read"] = len(records)
+            evidence["Kafka records with request ids"] = sum(bool(r.request) for r in records)
         return evidence
 
     def count_head_changes(self) -> int:

@@ -27,16 +27,16 @@ class UpgradeScenario(Scenario):
     def list_faults(self) -> Faults:
         new, old = self.options.executable, self._previous_executable
         nodes, controllers = self.cluster.nodes, self.cluster.controllers
-        first_half, second_half = nodes[:2] + controllers[:2], nodes[2:] + controllers[2:]
+        groups = [[*pair] for pair in zip(nodes, controllers, strict=False)] + [nodes[-1:]]
         return [
-            *self._list_restarts(first_half, new),
+            *self._list_restarts(groups[:2], new),
             *self.select_faults("kill_head", "pause_processes", "trim_log", "wipe_head"),
             ("finalize_too_early", self._finalize_too_early),
-            *self._list_restarts(second_half, new),
+            *self._list_restarts(groups[2:], new),
             *self.select_faults("wipe_head", "trim_log"),
-            *self._list_restarts(controllers + nodes, old),
+            *self._list_restarts(groups, old),
             *self.select_faults("kill_head"),
-            *self._list_restarts(nodes + controllers, new),
+            *self._list_restarts(groups[::-1], new),
             ("finalize_and_kill_head", self._finalize_and_kill_head),
             ("start_previous_release", self._start_previous_release),
             *self.select_faults("trim_log", "kill_all_processes"),
@@ -45,18 +45,19 @@ class UpgradeScenario(Scenario):
     def count_evidence(self) -> dict[str, int]:
         return super().count_evidence() | {"finalizations": self._finalization_count}
 
-    def _list_restarts(self, processes: list[ServerProcess], executable: Path) -> Faults:
+    def _list_restarts(self, groups: list[list[ServerProcess]], executable: Path) -> Faults:
         action = "upgrade" if executable == self.options.executable else "roll_back"
         return [
-            (f"{action} {process.name}", partial(self._restart_process, process, executable))
-            for process in processes
+            (f"{action} {group[0].name}", partial(self._restart_processes, group, executable))
+            for group in groups
         ]
 
-    async def _restart_process(self, process: ServerProcess, executable: Path) -> None:
+    async def _restart_processes(self, processes: list[ServerProcess], executable: Path) -> None:
         """A crash leaves the other release a directory that it must recover."""
-        await stop_processes([process], self.generator.choice([signal.SIGTERM, signal.SIGKILL]))
-        process.executable = executable
-        process.start_process()
+        await stop_processes(processes, self.generator.choice([signal.SIGTERM, signal.SIGKILL]))
+        for process in processes:
+            process.executable = executable
+            process.start_process()
         await self.injector.wait_until_started()
         await self.session.wait_for_status(
             lambda status: all(controller["up"] for controller in status["controllers"])
