@@ -41,7 +41,7 @@ about 1.6 times its share of replicas (arithmetic).
 ## Standbys on shared nodes
 
 A standby takes only what is spare, and the thresholds for taking and leaving are far apart, because each return copies the whole log.
-Sunmere's peak is 2.7 times its mean, so a node at 35% by night is saturated by day. It would copy and delete standbys daily, hence the day without one.
+The target deployment's peak is 2.7 times its mean, so a node at 35% by night is saturated by day. It would copy and delete standbys daily, hence the day without one.
 That memory is the leader's, so a leader change can repeat one such cycle.
 
 What failed first, in `SharedStandbyTest`: a restarted node had no role, so it counted as the reserved spare, and its 8 logs were copied elsewhere (8 GiB; now 0).

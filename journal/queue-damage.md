@@ -22,7 +22,7 @@ Reading the other files showed more of the same kind:
 | Write and sync the length after the record's sync | Chosen: `SegmentManifest`. |
 
 `enqueueEvent` of 1,000 bytes on ext4, on a virtual disk that other builds were using, three alternating runs of 1,500 events:
-824, 1,239 and 481 µs before; 3,652, 2,109 and 1,109 µs after. A device of the brief stores 7.5 events a second.
+824, 1,239 and 481 µs before; 3,652, 2,109 and 1,109 µs after. A device of the target deployment stores 7.5 events a second.
 
 The manifest has a slot for every segment, which also replaces `compacted`. A file beside each segment was the first idea, but one
 `rm BASE*` would have removed the segment with its evidence.

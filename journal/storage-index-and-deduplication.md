@@ -51,7 +51,7 @@ entries. One run each, and the second had less competition for the disk.
 12 to 14 ms and there were about 500 misses a second. The guess was that many concurrent merges of four files starved each other.
 One merge for each size, with a fan-in of up to 32 (`c6f93c3`), did not help: a build that was a quarter faster ended with 455 files.
 The background lane simply merges fewer hints than that rate needs. After the ingest the count fell to 7 in about 75 s of
-running time. The change stays because it bounds the open merges. The rate is 500 times that of one of Sunmere's logs, but a copy of a
+running time. The change stays because it bounds the open merges. The rate is 500 times that of a log of the target deployment, but a copy of a
 log of tiny entries can approach it, and lookups are slower until the merges catch up. Answers stay exact.
 
 ## Tests that can fail
