@@ -1,8 +1,14 @@
-# snapshot-loss-unreported (open): later readers are not told of a loss in a snapshot log
+# snapshot-loss-unreported: later readers were not told of a loss in a compacted topic
 
-- **Symptom:** After `accept-data-loss` on `NAME~snapshot`, readers get `OFFSET_LOST` until the next compaction. Then the lost keys have an earlier value or none, and reads succeed. Other logs report a loss until it is trimmed.
-- **Cause:** `SnapshotBuilder.copyPreviousSnapshot` copies the surviving records, and the snapshot format cannot state a lost range. The trim then removes the gap. A gap of the compacted log itself is closed in the same way.
-- **Proposed fix:** A record kind for a lost range, from the offset after the last surviving record to the next one. Each compaction copies it, and `CompactedLogReader` answers `OFFSET_LOST` with that range.
-  A compacted log is never trimmed, so an operator needs a command that removes the record once the keys are written again; otherwise every Kafka restore stops at it for ever.
-- **Not attempted:** It changes the page format, the search, the log's reported gaps and the admin API.
-- **Test:** `LogCompactorTest.reportsALostPageAfterTheNextCompaction` is expected to fail.
+- **Symptom:** After `accept-data-loss` on `NAME~snapshot`, readers got `OFFSET_LOST` until the next compaction. Then the lost keys had an earlier value or none, and reads succeeded. A gap of the compacted log itself was closed in the same way.
+- **Cause:** The snapshot format could not state a lost range, and the trim removed the gap.
+- **Fix:** `SnapshotRecord.Loss`, which each compaction copies, and at which `CompactedLogReader` fails as a log does. It has the append time of the next record, so searches by time find it and the age limit removes it.
+  `SnapshotSalvage` derives it from missing pages: from the last surviving record to the next one, unless a manifest proves that the snapshot had ended.
+  That range can include offsets that compaction had already removed; no surviving page can tell.
+- **Clearing:** A compacted log is never trimmed by hand, so `log clear-losses` appends a page whose manifest voids the loss records. It takes effect at once, and deduplication orders it with the compactors.
+  If that page is lost, the reports return. A gap in the log now causes a compaction, because otherwise a quiet topic could never be cleared.
+- **Rejected:**
+  - The ranges in the manifest. Every page repeats it, so the list needs a bound, and merged ranges would hide surviving entries.
+  - A flag in the controllers' table. It needs a new request and state, and a restore of the table could apply it to another loss.
+- **Kafka:** A fetch passes a lost end by the gaps in the log's range, which lists none inside the snapshot. It would have retried for ever, so it now continues after the failed read.
+- **Tests:** `LogCompactorTest` checks that every offset is either read or reported, over 300 rounds with random losses of pages. `CompactionIT` runs both kinds of loss through a Kafka consumer, the command line and HTTP.

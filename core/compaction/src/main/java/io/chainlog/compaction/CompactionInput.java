@@ -5,6 +5,8 @@ import io.chainlog.client.LogRange;
 import io.chainlog.client.snapshot.SnapshotLog;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.TopicSetting;
+import io.chainlog.protocol.LogGap;
+import java.util.List;
 
 /**
  * A log and its snapshot log at the start of a compaction.
@@ -28,6 +30,11 @@ record CompactionInput(TopicDescriptor topic, LogName log, LogRange range, Snaps
   /** Returns the first offset that the previous compaction has left in the log. */
   long getFromOffset() {
     return range.getCompactedOffset();
+  }
+
+  /** Returns the gaps of the log itself. */
+  List<LogGap> listLostRanges() {
+    return range.gaps().stream().filter(gap -> gap.toOffset() > getFromOffset()).toList();
   }
 
   long getSetting(TopicSetting setting) {

@@ -2,7 +2,6 @@ package io.chainlog.compaction;
 
 import io.chainlog.client.snapshot.SnapshotManifest;
 import io.chainlog.cluster.TopicSetting;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Decides when a log is compacted. Each compaction writes the whole snapshot again, so it waits for
@@ -34,7 +33,8 @@ record CompactionTrigger(CompactionClient client, CompactionInput input, long no
       return false;
     }
     long ageMs = nowMs - firstTimestampMs;
-    if (ageMs >= input.getSetting(TopicSetting.MAX_COMPACTION_LAG_MS)) {
+    if (ageMs >= input.getSetting(TopicSetting.MAX_COMPACTION_LAG_MS)
+        || canPassLostRange(limitOffset)) {
       return true;
     }
     double ratio =
@@ -51,16 +51,22 @@ record CompactionTrigger(CompactionClient client, CompactionInput input, long no
    * seen, or {@link Long#MAX_VALUE}. The previous one has left its last entry in the log.
    */
   private long findFirstNewTimestampMs(long limitOffset) {
-    var timestampMs = new AtomicLong(Long.MAX_VALUE);
-    new RangeScanner(client, input.log(), input.range())
-        .scanEntries(
-            input.getFromOffset() + 1,
-            limitOffset,
-            entry -> {
-              timestampMs.set(entry.getTimestampMs());
-              return false;
-            });
-    return timestampMs.get();
+    return createScanner()
+        .findFirstTimestampMs(input.getFromOffset() + 1, limitOffset)
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Only a loss that is in the snapshot can be cleared. */
+  private boolean canPassLostRange(long limitOffset) {
+    return input.listLostRanges().stream()
+        .findFirst()
+        .filter(
+            gap -> createScanner().findFirstTimestampMs(gap.toOffset(), limitOffset).isPresent())
+        .isPresent();
+  }
+
+  private RangeScanner createScanner() {
+    return new RangeScanner(client, input.log(), input.range());
   }
 
   /** Otherwise a log whose recent entries alone exceed the size would be compacted continuously. */

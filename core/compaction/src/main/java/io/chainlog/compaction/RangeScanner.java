@@ -7,7 +7,9 @@ import io.chainlog.client.LogRange;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogGap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /** Reads a log without the gaps of {@code range}. Any other missing entry is a failure. */
 record RangeScanner(CompactionClient client, LogName log, LogRange range) {
@@ -33,6 +35,19 @@ record RangeScanner(CompactionClient client, LogName log, LogRange range) {
       }
       offset = skipGaps(offset + entries.size());
     }
+  }
+
+  /** Returns the append time of the first entry of {@code [fromOffset, toOffset)}. */
+  OptionalLong findFirstTimestampMs(long fromOffset, long toOffset) {
+    LongStream.Builder timestamps = LongStream.builder();
+    scanEntries(
+        fromOffset,
+        toOffset,
+        entry -> {
+          timestamps.add(entry.getTimestampMs());
+          return false;
+        });
+    return timestamps.build().findFirst();
   }
 
   private long skipGaps(long fromOffset) {

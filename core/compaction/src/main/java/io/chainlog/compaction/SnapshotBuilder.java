@@ -1,14 +1,19 @@
 package io.chainlog.compaction;
 
 import io.chainlog.client.LogEntry;
+import io.chainlog.client.LogRange;
 import io.chainlog.client.snapshot.RecordAssembler;
-import io.chainlog.client.snapshot.SnapshotLog;
+import io.chainlog.client.snapshot.SnapshotManifest;
 import io.chainlog.client.snapshot.SnapshotRecord;
 import io.chainlog.protocol.EntryExtension;
+import io.chainlog.protocol.LogGap;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
 
 /**
  * Writes the records of the next snapshot: those of the previous one and the later entries, except
- * what has been replaced or has expired. An entry without a key is never replaced.
+ * what has been replaced or has expired. An entry without a key is never replaced, and nor is a
+ * loss, whose keys are unknown.
  */
 final class SnapshotBuilder {
   private final CompactionClient client;
@@ -43,12 +48,25 @@ final class SnapshotBuilder {
   void writeRecords(long limitOffset) {
     var scanner = new RangeScanner(client, input.log(), input.range());
     scanner.scanEntries(input.getFromOffset(), limitOffset, this::mapEntry);
-    copyPreviousSnapshot();
+    if (input.isDamaged()) {
+      salvagePreviousSnapshots(
+          scanner
+              .findFirstTimestampMs(input.getFromOffset(), input.range().latestOffset())
+              .orElse(nowMs));
+    } else {
+      copyPreviousSnapshot();
+    }
+    var gaps = new ArrayDeque<>(input.listLostRanges());
     scanner.scanEntries(
         input.getFromOffset(),
-        endOffset,
+        endOffset + 1,
         entry -> {
-          copyRecord(new SnapshotRecord(entry, 0));
+          while (!gaps.isEmpty() && gaps.peek().toOffset() <= entry.getOffset()) {
+            copyGap(gaps.remove(), entry.getTimestampMs());
+          }
+          if (entry.getOffset() < endOffset) {
+            copyEntry(new SnapshotRecord.Kept(entry, 0));
+          }
           return true;
         });
     writer.flushRecords();
@@ -67,23 +85,32 @@ final class SnapshotBuilder {
     return true;
   }
 
-  /**
-   * After a loss it takes what is left of any snapshot. The log starts with the last one that was
-   * followed by a trim, and later pages repeat offsets.
-   */
   private void copyPreviousSnapshot() {
-    SnapshotLog previous = input.snapshots();
+    SnapshotManifest manifest = input.snapshots().manifest();
     var assembler = new RecordAssembler();
-    new RangeScanner(client, previous.name(), previous.range())
+    scanPages(
+        manifest.firstPageOffset(),
+        manifest.endPageOffset(),
+        page ->
+            assembler.addPage(page).stream()
+                .filter(manifest::includesRecord)
+                .forEach(this::copyPreviousRecord));
+  }
+
+  private void salvagePreviousSnapshots(long maxTimestampMs) {
+    LogRange pages = input.snapshots().range();
+    var salvage = new SnapshotSalvage(input, this::copyPreviousRecord);
+    scanPages(pages.startOffset(), pages.latestOffset(), salvage::addPage);
+    salvage.finishSalvage(maxTimestampMs);
+  }
+
+  private void scanPages(long fromOffset, long toOffset, Consumer<LogEntry> visitor) {
+    new RangeScanner(client, input.snapshots().name(), input.snapshots().range())
         .scanEntries(
-            input.isDamaged()
-                ? previous.range().startOffset()
-                : previous.manifest().firstPageOffset(),
-            input.isDamaged()
-                ? previous.range().latestOffset()
-                : previous.manifest().endPageOffset(),
+            fromOffset,
+            toOffset,
             page -> {
-              assembler.addPage(page).forEach(this::copyPreviousRecord);
+              visitor.accept(page);
               return true;
             });
   }
@@ -93,16 +120,26 @@ final class SnapshotBuilder {
    * reader that has seen one of them then has the whole retention to reach the tombstone.
    */
   private void copyPreviousRecord(SnapshotRecord record) {
-    long offset = record.entry().getOffset();
-    if (offset > writer.getLastOffset() && offset < input.getFromOffset()) {
-      copyRecord(
-          record.tombstoneTimeMs() == 0
-              ? new SnapshotRecord(record.entry(), retentionStartMs)
-              : record);
+    if (record instanceof SnapshotRecord.Kept kept) {
+      copyEntry(
+          kept.tombstoneTimeMs() == 0
+              ? new SnapshotRecord.Kept(kept.entry(), retentionStartMs)
+              : kept);
+    } else {
+      copyUnlessExpired(record);
     }
   }
 
-  private void copyRecord(SnapshotRecord record) {
+  private void copyGap(LogGap gap, long nextTimestampMs) {
+    copyUnlessExpired(
+        new SnapshotRecord.Loss(
+            Math.max(gap.fromOffset(), input.getFromOffset()),
+            gap.toOffset(),
+            nextTimestampMs,
+            gap.kind() == LogGap.Kind.END));
+  }
+
+  private void copyEntry(SnapshotRecord.Kept record) {
     LogEntry entry = record.entry();
     EntryExtension extension = entry.getExtension();
     byte[] key = extension.key();
@@ -110,12 +147,16 @@ final class SnapshotBuilder {
       return;
     }
     if (key == null || !extension.hasNullValue()) {
-      if (!input.isExpired(entry.getTimestampMs(), nowMs)) {
-        writer.addValue(entry);
-      }
+      copyUnlessExpired(record);
     } else if (record.tombstoneTimeMs() == 0
         || !input.isTombstoneExpired(record.tombstoneTimeMs(), nowMs)) {
       writer.addTombstone(record);
+    }
+  }
+
+  private void copyUnlessExpired(SnapshotRecord record) {
+    if (!input.isExpired(record.getBounds().timestampMs(), nowMs)) {
+      writer.addAgingRecord(record);
     }
   }
 }

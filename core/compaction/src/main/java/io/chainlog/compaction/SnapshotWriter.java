@@ -1,15 +1,10 @@
 package io.chainlog.compaction;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.chainlog.client.ChainlogException;
-import io.chainlog.client.LogEntry;
 import io.chainlog.client.snapshot.SnapshotLog;
 import io.chainlog.client.snapshot.SnapshotManifest;
 import io.chainlog.client.snapshot.SnapshotPage;
 import io.chainlog.client.snapshot.SnapshotRecord;
-import io.chainlog.protocol.EntryExtension;
-import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -25,10 +20,7 @@ final class SnapshotWriter {
   private final CompactionClient client;
   private final SnapshotLog base;
   private final long timeMs;
-
-  /** With it, no page passes as a retry of another writer's. */
-  private final EntryExtension writerId;
-
+  private final long writerId;
   private final ByteBuffer pageData;
   private final ByteArrayOutputStream group = new ByteArrayOutputStream();
   private long groupOffset;
@@ -44,7 +36,7 @@ final class SnapshotWriter {
     this.client = client;
     this.base = base;
     this.timeMs = timeMs;
-    writerId = EntryExtension.EMPTY.withProducerId(resources.random().getAsLong() | 1);
+    writerId = resources.random().getAsLong();
     pageData =
         ByteBuffer.allocate(
             Math.clamp(
@@ -55,17 +47,13 @@ final class SnapshotWriter {
     pageOffset = groupOffset;
   }
 
-  /** Returns the offset of the last record, or -1. */
-  long getLastOffset() {
-    return bounds.offset();
+  /** Adds a value or a loss, to which the age limit applies. */
+  void addAgingRecord(SnapshotRecord record) {
+    minTimestampMs = Math.min(minTimestampMs, record.getBounds().timestampMs());
+    addRecord(record);
   }
 
-  void addValue(LogEntry entry) {
-    minTimestampMs = Math.min(minTimestampMs, entry.getTimestampMs());
-    addRecord(new SnapshotRecord(entry, 0));
-  }
-
-  void addTombstone(SnapshotRecord record) {
+  void addTombstone(SnapshotRecord.Kept record) {
     minTombstoneTimeMs =
         Math.min(
             minTombstoneTimeMs, record.tombstoneTimeMs() == 0 ? timeMs : record.tombstoneTimeMs());
@@ -90,7 +78,8 @@ final class SnapshotWriter {
             byteCount,
             timeMs,
             minTimestampMs,
-            minTombstoneTimeMs);
+            minTombstoneTimeMs,
+            /* lossesCleared= */ false);
     finishPage(manifest);
     appendGroup();
     return manifest;
@@ -103,7 +92,7 @@ final class SnapshotWriter {
     if (firstRecordIndex == SnapshotPage.NO_RECORD) {
       firstRecordIndex = pageData.position();
     }
-    bounds = bounds.addEntry(record.entry());
+    bounds = bounds.addBounds(record.getBounds());
     ByteBuffer bytes = record.encodeRecord();
     byteCount += bytes.remaining();
     while (bytes.remaining() > pageData.remaining()) {
@@ -116,11 +105,8 @@ final class SnapshotWriter {
   }
 
   private void finishPage(SnapshotManifest manifest) {
-    byte[] payload =
-        new SnapshotPage(manifest, bounds, firstRecordIndex, pageData.flip()).encodePage();
-    group.writeBytes(
-        EntryFormat.encodeEntry(
-            SnapshotPage.CLIENT_ID.getBytes(UTF_8), pageOffset++, payload, writerId));
+    var page = new SnapshotPage(manifest, bounds, firstRecordIndex, pageData.flip());
+    group.writeBytes(page.encodeEntry(pageOffset++, writerId));
     pageData.clear();
     firstRecordIndex = SnapshotPage.NO_RECORD;
     if (pageOffset - groupOffset == PAGES_PER_GROUP) {

@@ -10,10 +10,17 @@ import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
 import io.chainlog.client.snapshot.CompactedLogReader;
+import io.chainlog.client.snapshot.SnapshotLog;
+import io.chainlog.client.snapshot.SnapshotManifest;
+import io.chainlog.client.snapshot.SnapshotPage;
 import io.chainlog.cluster.TopicConfig;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.compaction.LogCompactor.Step;
-import io.chainlog.testkit.ExpectedFailure;
+import io.chainlog.protocol.CompactedOffsetMessage;
+import io.chainlog.protocol.LogGap;
+import io.chainlog.protocol.LostEndMessage;
+import io.chainlog.protocol.LostRangeMessage;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,10 +28,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class LogCompactorTest {
+  private record Content(List<Long> offsets, List<Long> lostOffsets) {}
+
   private static final LogName LOG = new LogName("tariffs", 0);
+  private static final LogName SNAPSHOT_LOG = new LogName("tariffs~snapshot", 0);
   private static final long HOUR_MS = TimeUnit.HOURS.toMillis(1);
 
   private final MemoryCluster cluster =
@@ -121,11 +132,13 @@ final class LogCompactorTest {
 
     assertThatThrownBy(this::readOffsets).hasMessageContaining("accepted their loss");
     compactAfter(HOUR_MS);
-    assertThat(readOffsets()).hasSizeBetween(18, 20).contains(0L, 19L, 21L).isSorted();
+    Content content = readContent();
+    assertThat(content.offsets()).hasSizeBetween(18, 20).contains(0L, 19L, 21L).isSorted();
+    assertThat(content.lostOffsets()).contains(20L);
+    assertEachOffsetIsReadOrReported(content, 22);
   }
 
   @Test
-  @ExpectedFailure(bug = "snapshot-loss-unreported", message = "failure of a later read")
   void reportsALostPageAfterTheNextCompaction() {
     appendKeys(20);
     compactAfter(HOUR_MS);
@@ -136,6 +149,134 @@ final class LogCompactorTest {
         .as("failure of a later read")
         .isNotNull()
         .hasMessageContaining("accepted their loss");
+  }
+
+  /** Pages of snapshots that were complete, but not yet followed by a trim, can be lost too. */
+  @Test
+  void reportsEveryMissingOffsetAfterRandomLossesOfPages() {
+    changeSetting("max.compaction.lag.ms", "0");
+    for (int round = 0; round < 300; round++) {
+      for (int count = random.nextInt(1, 4); count > 0; count--) {
+        appendValue("key-" + cluster.log.endOffset, random.nextInt(500));
+      }
+      cluster.timeMs += HOUR_MS;
+      for (int count = random.nextInt(1, 4); count > 0; count--) {
+        var _ = runStep();
+      }
+      MemoryCluster.MemoryLog pages = cluster.snapshots;
+      if (random.nextInt(3) == 0 && pages.endOffset > pages.startOffset) {
+        long offset =
+            random.nextBoolean()
+                ? random.nextLong(pages.startOffset, pages.endOffset)
+                : Math.max(pages.startOffset, pages.endOffset - random.nextInt(1, 4));
+        pages.loseRange(offset, Math.min(pages.endOffset, offset + random.nextInt(1, 4)));
+      }
+      compactAfter(0);
+
+      assertEachOffsetIsReadOrReported(readContent(), cluster.log.endOffset);
+    }
+    assertThat(readContent().offsets()).hasSizeGreaterThan(200);
+  }
+
+  @Test
+  void reportsNoLossForPagesOfAnUntrimmedSnapshot() {
+    appendKeys(20);
+    appendValue("key-18", 1);
+    appendValue("key-19", 1);
+    compactAfter(HOUR_MS);
+    long commitPageOffset = cluster.snapshots.endOffset - 1;
+    changeSetting("max.compaction.lag.ms", "0");
+    appendValue("last", 1);
+    cluster.timeMs += HOUR_MS;
+    assertThat(runStep()).isEqualTo(Step.SNAPSHOT);
+    cluster.snapshots.loseRange(commitPageOffset, commitPageOffset + 3);
+
+    compactAfter(0);
+
+    assertThat(readOffsets()).hasSize(21);
+  }
+
+  @Test
+  void keepsALostEndAndFindsItByTime() {
+    appendKeys(3);
+    cluster.log.endOffset = 1000;
+    cluster.log.gaps.add(new LogGap(3, 1000, LogGap.Kind.END));
+    cluster.timeMs += HOUR_MS;
+    long searchedTimeMs = cluster.timeMs - 1;
+    appendValue("later", 1);
+    compactAfter(300_000);
+
+    assertThat(cluster.log.startOffset).isEqualTo(1000);
+    assertThatThrownBy(this::readOffsets)
+        .hasMessageContaining(LostEndMessage.formatMessage(3, 1000));
+    var referral =
+        new IllegalStateException(new CompactedOffsetMessage(1000, 1000).formatMessage());
+    assertThat(
+            reader.continueSearch(LOG, referral, bounds -> bounds.timestampMs() >= searchedTimeMs))
+        .isCompletedWithValue(3L);
+  }
+
+  @Test
+  void reportsALossUntilItIsClearedAndALaterOneAgain() {
+    changeSetting("min.cleanable.dirty.ratio", "0");
+    appendKeys(20);
+    cluster.log.loseRange(5, 7);
+    compactAfter(HOUR_MS);
+    appendKeys(20);
+    compactAfter(HOUR_MS);
+    assertThat(readContent().lostOffsets()).containsExactly(5L, 6L);
+
+    SnapshotManifest manifest = SnapshotLog.fetchState(cluster, LOG).join().manifest();
+    var page =
+        new SnapshotPage(
+            manifest.withLossesCleared(),
+            SnapshotPage.Bounds.NONE,
+            SnapshotPage.NO_RECORD,
+            ByteBuffer.allocate(0));
+    cluster.appendGroup(SNAPSHOT_LOG, page.encodeEntry(cluster.snapshots.endOffset, 1)).join();
+    assertThat(readOffsets()).isEqualTo(LongStream.range(20, 40).boxed().toList());
+
+    appendKeys(3);
+    cluster.log.loseRange(41, 42);
+    compactAfter(300_000);
+    assertThat(cluster.log.startOffset).isEqualTo(42);
+    assertThat(readContent().lostOffsets()).containsExactly(41L);
+  }
+
+  @Test
+  void removesALossWithTheAgeLimit() {
+    changeSetting("cleanup.policy", "compact,delete");
+    cluster.topic = cluster.topic.withRetention(0, 5 * HOUR_MS);
+    appendKeys(3);
+    cluster.log.loseRange(0, 2);
+    compactAfter(HOUR_MS);
+    assertThat(readContent().lostOffsets()).containsExactly(0L, 1L);
+
+    compactAfter(5 * HOUR_MS);
+
+    assertThat(readOffsets()).containsExactly(2L);
+  }
+
+  private static void assertEachOffsetIsReadOrReported(Content content, long endOffset) {
+    assertThat(Stream.concat(content.offsets().stream(), content.lostOffsets().stream()).sorted())
+        .isEqualTo(LongStream.range(0, endOffset).boxed().toList());
+  }
+
+  private Content readContent() {
+    var content = new Content(new ArrayList<>(), new ArrayList<>());
+    for (long offset = 0; offset < cluster.log.endOffset; ) {
+      var read = reader.readEntries(LOG, offset, 7);
+      if (read.isCompletedExceptionally()) {
+        String message = read.exceptionNow().getMessage();
+        offset = LostRangeMessage.parseNextOffset(message);
+        LongStream.range(LostRangeMessage.parseFirstOffset(message), offset)
+            .forEach(content.lostOffsets()::add);
+      } else {
+        read.join().entries().forEach(entry -> content.offsets().add(entry.getOffset()));
+        offset = content.offsets().getLast() + 1;
+      }
+    }
+    return content;
   }
 
   private void changeSetting(String key, String value) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
 import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
@@ -16,6 +17,9 @@ import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.systemtest.support.Cli;
+import io.chainlog.systemtest.support.Clusters;
+import io.chainlog.systemtest.support.CommandResult;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -42,6 +46,9 @@ import org.junit.jupiter.api.io.TempDir;
 final class CompactionIT {
   private static final LogName LOG = new LogName("tariffs", 0);
   private static final TopicPartition PARTITION = new TopicPartition(LOG.topic(), 0);
+  private static final String SNAPSHOT_TOPIC = "tariffs~snapshot";
+  private static final String SOLE_MEMBER_SHAPE = "--logs 1 --chain-length 1 --min-chain-length 1";
+  private static final String CLEAR_COMMAND = "log clear-losses --topic tariffs --log 0";
   private static final int KEY_COUNT = 300;
   private static final long FIRST_TIMESTAMP_MS = 1_000_000;
 
@@ -64,7 +71,7 @@ final class CompactionIT {
     var latestOffsets = new HashMap<String, Long>(produceValues(KEY_COUNT, 3));
     waitUntilCompacted();
 
-    LocalProcess head = fetchHead();
+    LocalProcess head = fetchHead(LOG.topic());
     head.killProcess();
     latestOffsets.putAll(produceValues(KEY_COUNT / 2, 2));
     long tombstoneOffset =
@@ -119,6 +126,90 @@ final class CompactionIT {
     assertThat(cli.runCommand("topic list").output()).doesNotContain("~snapshot");
     cli.runCommand("topic delete tariffs --yes").assertSuccess();
     assertThat(cluster.fetchStatus().logs()).hasSize(1);
+  }
+
+  @Test
+  void reportsLostKeysOfASnapshotUntilAnOperatorClearsTheLoss() throws Exception {
+    startCluster(2, SOLE_MEMBER_SHAPE);
+    var _ = produceValues(KEY_COUNT / 2, 1);
+    waitUntilCompacted();
+    LocalProcess holder = createBackup(SNAPSHOT_TOPIC);
+    var _ = produceValues(KEY_COUNT, 1);
+    waitUntilCompacted();
+
+    assertThat(acceptLossOfBackup(holder, SNAPSHOT_TOPIC)).contains("log clear-losses");
+    Map<String, Long> latestOffsets = produceValues(KEY_COUNT, 1);
+    waitUntilCompacted();
+
+    assertThatThrownBy(this::consumeKeys).hasMessageContaining("corrupt message");
+    assertThat(cli.runCommand("read --topic tariffs --log 0").error())
+        .contains("accepted their loss");
+    assertThat(cli.runCommand(CLEAR_COMMAND).output()).contains("skip the lost offsets");
+    assertThat(fetchPath("entries?count=1").body()).contains("OFFSET_LOST");
+
+    cli.runCommand(CLEAR_COMMAND + " --yes").assertSuccess();
+
+    assertThat(consumeKeys().keySet()).containsExactlyInAnyOrderElementsOf(latestOffsets.values());
+    assertThat(cli.runCommand(CLEAR_COMMAND).output()).contains("reports no loss");
+    assertThat(cli.runCommand("log clear-losses --log 0").error()).contains("has no snapshot");
+  }
+
+  @Test
+  void keepsTheGapOfALostEndAfterItIsCompacted() throws Exception {
+    startCluster(2, SOLE_MEMBER_SHAPE);
+    var latestOffsets = new HashMap<String, Long>(produceValues(10, 1));
+    waitUntilCompacted();
+    LocalProcess holder = createBackup(LOG.topic());
+
+    var _ = acceptLossOfBackup(holder, LOG.topic());
+    latestOffsets.putAll(produceValues(5, 1));
+    waitUntilCompacted();
+
+    assertThat(consumeKeys().keySet()).containsExactlyInAnyOrderElementsOf(latestOffsets.values());
+    assertThatThrownBy(() -> client.read(LOG, 10, 1).join())
+        .hasMessageContaining("all entries from offset 10 on");
+    CommandResult read = cli.runCommand("read --topic tariffs --log 0");
+    assertThat(read.output().lines()).hasSize(10);
+    assertThat(read.error()).contains(Long.toString(latestOffsets.get("depot-0")));
+  }
+
+  /** Returns the only member of the topic's log, which does not hold the other topic. */
+  private LocalProcess createBackup(String topic) throws IOException {
+    assertThat(fetchHead(SNAPSHOT_TOPIC)).isNotEqualTo(fetchHead(LOG.topic()));
+    LocalProcess holder = fetchHead(topic);
+    // A graceful stop would move the log to the other node.
+    holder.killProcess();
+    Clusters.copyDirectory(holder.getDataDirectory(), directory.resolve("backup"));
+    holder.startProcess();
+    waitForOperatorChoice(topic);
+    cli.runCommand("log resume --all --yes").assertSuccess();
+    cluster.waitUntilWhole(TIMEOUT);
+    return holder;
+  }
+
+  /** Returns the effects. */
+  private String acceptLossOfBackup(LocalProcess holder, String topic) throws IOException {
+    holder.killProcess();
+    Clusters.rollBackDisk(holder, directory.resolve("backup"));
+    holder.startProcess();
+    waitForOperatorChoice(topic);
+    String command = "log accept-data-loss --resume-offset 0 --log 0 --topic " + topic;
+    long revision = cli.runCommand(command + " --json").parseJson().get("revision").asLong();
+    CommandResult result = cli.runCommand(command + " --yes --revision " + revision);
+    result.assertSuccess();
+    return result.output();
+  }
+
+  private void waitForOperatorChoice(String topic) {
+    createWait("the wait for an operator")
+        .ignoreExceptionsInstanceOf(ChainlogException.class)
+        .until(
+            () ->
+                cluster.fetchStatus().logs().stream()
+                    .anyMatch(
+                        log ->
+                            log.topic().equals(topic)
+                                && log.resolution().contains("accept-data-loss")));
   }
 
   private void startCluster(int nodeCount, String shape) {
@@ -196,9 +287,9 @@ final class CompactionIT {
             range -> range.getCompactedOffset() == range.latestOffset() - 1);
   }
 
-  private LocalProcess fetchHead() {
+  private LocalProcess fetchHead(String topic) {
     return cluster.waitUntilWhole(TIMEOUT).logs().stream()
-        .filter(log -> log.topic().equals(LOG.topic()))
+        .filter(log -> log.topic().equals(topic))
         .map(log -> cluster.getProcess(log.members().getFirst().node()))
         .findAny()
         .orElseThrow();

@@ -1,7 +1,6 @@
 package io.chainlog.client.snapshot;
 
 import io.chainlog.client.ChainlogException;
-import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.ReadResult;
 import io.chainlog.protocol.CompactedOffsetMessage;
@@ -20,7 +19,7 @@ import java.util.function.Predicate;
  *
  * <p>Each query takes the newest snapshot, because the retention of tombstones assumes that no
  * reader uses an older one. A compaction never removes the entry at the end offset of its snapshot,
- * so a read below the end of the log always finds an entry.
+ * so a read below the end of the log always finds an entry or a loss.
  */
 public final class CompactedLogReader {
   private static final int MAX_CACHED_LOGS = 256;
@@ -56,13 +55,26 @@ public final class CompactedLogReader {
             referral,
             search ->
                 search
-                    .readEntries(referral.offset(), maxEntries)
-                    .thenApply(entries -> Map.entry(entries, search.getManifest().endOffset())))
+                    .readRecords(referral.offset(), maxEntries)
+                    .thenApply(records -> Map.entry(records, search.getManifest().endOffset())))
         .thenCompose(
             found ->
                 found.getKey().isEmpty()
                     ? readEntries(log, found.getValue(), maxEntries)
-                    : CompletableFuture.completedFuture(new ReadResult(found.getKey(), -1)));
+                    : CompletableFuture.completedFuture(convertRecords(found.getKey())));
+  }
+
+  /** As in a log, a read stops before a lost range, and fails if that is the first record. */
+  private static ReadResult convertRecords(List<SnapshotRecord> records) {
+    if (records.get(0) instanceof SnapshotRecord.Loss loss) {
+      throw loss.createFailure();
+    }
+    return new ReadResult(
+        records.stream()
+            .takeWhile(SnapshotRecord.Kept.class::isInstance)
+            .map(record -> ((SnapshotRecord.Kept) record).entry())
+            .toList(),
+        -1);
   }
 
   /** Continues a search by time that ended with {@code failure}, if that refers to the snapshot. */
@@ -72,11 +84,13 @@ public final class CompactedLogReader {
     if (referral == null) {
       return CompletableFuture.failedFuture(failure);
     }
-    CompletableFuture<List<LogEntry>> first =
-        querySnapshot(log, referral, search -> search.findEntry(isReached));
+    CompletableFuture<List<SnapshotRecord>> first =
+        querySnapshot(log, referral, search -> search.findRecord(isReached));
     return first.thenApply(
-        entries ->
-            entries.stream().mapToLong(LogEntry::getOffset).reduce(referral.offset(), Math::min));
+        records ->
+            records.stream()
+                .mapToLong(SnapshotRecord::fromOffset)
+                .reduce(referral.offset(), Math::min));
   }
 
   private <T> CompletableFuture<T> querySnapshot(

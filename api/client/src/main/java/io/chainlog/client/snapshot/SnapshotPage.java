@@ -2,8 +2,11 @@ package io.chainlog.client.snapshot;
 
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
+import io.chainlog.protocol.EntryExtension;
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +38,11 @@ public record SnapshotPage(
   public record Bounds(long offset, long timestampMs, long eventTimeMs) {
     public static final Bounds NONE = new Bounds(-1, Long.MIN_VALUE, Long.MIN_VALUE);
 
-    public Bounds addEntry(LogEntry entry) {
-      long appendTimeMs = Math.max(timestampMs, entry.getTimestampMs());
-      long producerTimeMs = entry.getProducerTimestampMs().orElse(appendTimeMs);
+    public Bounds addBounds(Bounds later) {
       return new Bounds(
-          entry.getOffset(),
-          appendTimeMs,
-          Math.max(eventTimeMs, Math.max(appendTimeMs, producerTimeMs)));
+          later.offset,
+          Math.max(timestampMs, later.timestampMs),
+          Math.max(eventTimeMs, later.eventTimeMs));
     }
   }
 
@@ -64,7 +65,20 @@ public record SnapshotPage(
         input.slice());
   }
 
-  public byte[] encodePage() {
+  /**
+   * Returns the entry that is this page if it is stored at {@code offset}.
+   *
+   * @param writerId random, so that no page passes as a retry of another writer's
+   */
+  public byte[] encodeEntry(long offset, long writerId) {
+    return EntryFormat.encodeEntry(
+        CLIENT_ID.getBytes(StandardCharsets.UTF_8),
+        offset,
+        encodePage(),
+        EntryExtension.EMPTY.withProducerId(writerId | 1));
+  }
+
+  private byte[] encodePage() {
     ByteBuffer output = ByteBuffer.allocate(HEADER_BYTES + data.remaining()).put(FORMAT_VERSION);
     manifest.encodeManifest(output);
     output.putLong(bounds.offset()).putLong(bounds.timestampMs()).putLong(bounds.eventTimeMs());

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
-/** Finds the entries of one intact snapshot. Confined to the client's thread. */
+/** Finds the records of one intact snapshot. Confined to the client's thread. */
 final class SnapshotSearch {
   private static final int MAX_INDEXED_PAGES = 1024;
   private static final int MAX_PAGES_PER_READ = 16;
@@ -18,7 +18,7 @@ final class SnapshotSearch {
   private final LogSource source;
   private final SnapshotLog log;
 
-  /** By the highest entry offset that starts in it, a page that has been read. */
+  /** By the highest offset of a record that starts in it, a page that has been read. */
   private final NavigableMap<Long, Long> pageOffsets = new TreeMap<>();
 
   SnapshotSearch(LogSource source, SnapshotLog log) {
@@ -30,8 +30,8 @@ final class SnapshotSearch {
     return log.manifest();
   }
 
-  /** Returns the next entries from {@code fromOffset} on, and none only if there are none. */
-  CompletableFuture<List<LogEntry>> readEntries(long fromOffset, int maxEntries) {
+  /** Returns the next records from {@code fromOffset} on, and none only if there are none. */
+  CompletableFuture<List<SnapshotRecord>> readRecords(long fromOffset, int maxRecords) {
     Map.Entry<Long, Long> before = pageOffsets.lowerEntry(fromOffset);
     Map.Entry<Long, Long> after = pageOffsets.ceilingEntry(fromOffset);
     long lowPage = before == null ? getManifest().firstPageOffset() : before.getValue() + 1;
@@ -39,14 +39,14 @@ final class SnapshotSearch {
     Predicate<SnapshotPage.Bounds> isReached = bounds -> bounds.offset() >= fromOffset;
     // Most reads continue the previous one or start at the first page.
     return findPage(isReached, lowPage, highPage, lowPage)
-        .thenCompose(page -> collectEntries(new RecordAssembler(), page, isReached, maxEntries));
+        .thenCompose(page -> collectRecords(new RecordAssembler(), page, isReached, maxRecords));
   }
 
-  /** Returns the first entry that {@code isReached} accepts, if there is one. */
-  CompletableFuture<List<LogEntry>> findEntry(Predicate<SnapshotPage.Bounds> isReached) {
+  /** Returns the first record that {@code isReached} accepts, if there is one. */
+  CompletableFuture<List<SnapshotRecord>> findRecord(Predicate<SnapshotPage.Bounds> isReached) {
     long firstPage = getManifest().firstPageOffset();
     return findPage(isReached, firstPage, getManifest().endPageOffset(), firstPage)
-        .thenCompose(page -> collectEntries(new RecordAssembler(), page, isReached, 1));
+        .thenCompose(page -> collectRecords(new RecordAssembler(), page, isReached, 1));
   }
 
   /** Returns the first page below {@code highPage} that {@code isReached} accepts, else that. */
@@ -66,15 +66,15 @@ final class SnapshotSearch {
             });
   }
 
-  private CompletableFuture<List<LogEntry>> collectEntries(
+  private CompletableFuture<List<SnapshotRecord>> collectRecords(
       RecordAssembler assembler,
       long firstPage,
       Predicate<SnapshotPage.Bounds> isReached,
-      int maxEntries) {
+      int maxRecords) {
     long pageCount =
         Math.min(
             getManifest().endPageOffset() - firstPage,
-            Math.min(maxEntries, MAX_PAGES_PER_READ - 1) + 1);
+            Math.min(maxRecords, MAX_PAGES_PER_READ - 1) + 1);
     if (pageCount <= 0) {
       return CompletableFuture.completedFuture(List.of());
     }
@@ -82,19 +82,19 @@ final class SnapshotSearch {
         .read(log.name(), firstPage, (int) pageCount)
         .thenCompose(
             result -> {
-              var entries = new ArrayList<LogEntry>();
+              var records = new ArrayList<SnapshotRecord>();
               for (LogEntry page : result.entries()) {
                 indexPage(page);
                 assembler.addPage(page).stream()
-                    .map(SnapshotRecord::entry)
-                    .filter(entry -> isReached.test(SnapshotPage.Bounds.NONE.addEntry(entry)))
-                    .limit(maxEntries - entries.size())
-                    .forEach(entries::add);
+                    .filter(getManifest()::includesRecord)
+                    .filter(record -> isReached.test(record.getBounds()))
+                    .limit(maxRecords - records.size())
+                    .forEach(records::add);
               }
-              return entries.isEmpty()
-                  ? collectEntries(
-                      assembler, firstPage + result.entries().size(), isReached, maxEntries)
-                  : CompletableFuture.completedFuture(entries);
+              return records.isEmpty()
+                  ? collectRecords(
+                      assembler, firstPage + result.entries().size(), isReached, maxRecords)
+                  : CompletableFuture.completedFuture(records);
             });
   }
 

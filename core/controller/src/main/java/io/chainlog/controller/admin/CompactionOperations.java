@@ -94,7 +94,7 @@ final class CompactionOperations {
                 /* preview= */ true,
                 List.of(),
                 List.of(
-                    "Each lost entry holds the latest values of many keys of topic %s. Those keys then have no value, and later readers are not told."
+                    "Each lost entry holds the latest values of many keys of topic %s. Its readers get OFFSET_LOST until you have written its keys again and run chainlog log clear-losses."
                         .formatted(TopicNames.removeSnapshotSuffix(topic)))))
         : outcome;
   }

@@ -20,6 +20,7 @@ import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.CompactedOffsetMessage;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LostEndMessage;
+import io.chainlog.protocol.LostRangeMessage;
 import io.chainlog.transport.security.Permissions;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +48,7 @@ final class PartitionFetch {
   private int logId;
   private long epoch;
   private long firstOffset;
+  private long compactedOffset;
 
   /** The nodes may have trimmed the offsets below this, and then serve them from the archive. */
   private long trimOffset;
@@ -159,6 +161,7 @@ final class PartitionFetch {
             })
         .thenAccept(
             range -> {
+              compactedOffset = range.getCompactedOffset();
               long startOffset =
                   Math.max(range.startOffset(), exchange.getView().findDeletedEndOffset(log));
               response
@@ -240,9 +243,14 @@ final class PartitionFetch {
   }
 
   private CompletableFuture<List<LogEntry>> sendRead() {
-    int entryCount = (int) Math.min(Integer.MAX_VALUE, response.highWatermark() - nextOffset);
     // A read ahead can fail after this fetch has moved on.
-    long offset = nextOffset;
+    return sendRead(nextOffset, response.highWatermark(), compactedOffset);
+  }
+
+  /** Passes the lost ends below {@code snapshotEndOffset}, which a log's range does not list. */
+  private CompletableFuture<List<LogEntry>> sendRead(
+      long offset, long endOffset, long snapshotEndOffset) {
+    int entryCount = (int) Math.min(Integer.MAX_VALUE, endOffset - offset);
     CompletableFuture<ReadResult> read =
         localAddress == null
             ? client.read(log, offset, entryCount)
@@ -253,7 +261,16 @@ final class PartitionFetch {
                         CompactedOffsetMessage.findMessage(failure) == null
                             ? CompletableFuture.failedFuture(failure)
                             : client.read(log, offset, entryCount));
-    return read.thenApply(ReadResult::entries);
+    return read.thenApply(ReadResult::entries)
+        .exceptionallyCompose(
+            failure -> {
+              String message = String.valueOf(failure.getMessage());
+              return LostEndMessage.isLostEnd(message)
+                      && LostRangeMessage.parseNextOffset(message) <= snapshotEndOffset
+                  ? sendRead(
+                      LostRangeMessage.parseNextOffset(message), endOffset, snapshotEndOffset)
+                  : CompletableFuture.failedFuture(failure);
+            });
   }
 
   void addEntries(List<LogEntry> entries, int maxBytes, boolean addsRequestIds) {

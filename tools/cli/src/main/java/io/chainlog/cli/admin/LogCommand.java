@@ -17,6 +17,7 @@ import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.launcher.LocalCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -188,6 +189,21 @@ public final class LogCommand {
             change.isPreview(),
             requireNonNullElse(change.getRevision(), 0L)),
         output);
+  }
+
+  @Command(
+      name = "clear-losses",
+      description = "Stop telling the readers of a compacted log of its accepted losses.")
+  void clearLosses(
+      @Mixin LogOptions logOptions,
+      @Option(names = "--yes", description = "Apply the change. Without it, only show its effects.")
+          boolean isConfirmed,
+      @Mixin ConnectionOptions connection,
+      @Mixin OutputOptions output) {
+    List<String> effects =
+        new LossClearing(connection.connectClient(), logOptions.getLogName())
+            .clearLosses(!isConfirmed);
+    ChangeOptions.printEffects(new AdminResponse.Result(isConfirmed, effects), output);
   }
 
   @Command(
