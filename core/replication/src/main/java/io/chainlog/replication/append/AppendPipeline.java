@@ -189,8 +189,11 @@ public final class AppendPipeline {
   /**
    * Admits what waited, and seals the open batch if the disk can start on it. While a sync is in
    * flight the batch grows instead, so the batch size follows the load without a fixed delay.
+   *
+   * @return the least age at which the lease should be renewed now. During rounds a renewal waits
+   *     for the next batch, whose packets it then shares.
    */
-  public void flushAppends() {
+  public long flushAppends() {
     sequencer.refreshReservation();
     long firstOffset = sequencer.getEntries().getFirstOffset();
     sequencer.acknowledgeCommitted();
@@ -215,7 +218,8 @@ public final class AppendPipeline {
       clientQueues.dispatchAppend(held);
     }
     sequencer.getBulkWindow().scheduleBurstEnd(services.scheduler(), services.flushRequester());
-    if (sequencer.hasOpenBatch() && role.hasAppendedMarker() && isSealDue()) {
+    boolean seals = sequencer.hasOpenBatch() && role.hasAppendedMarker() && isSealDue();
+    if (seals) {
       sequencer.sealBatch();
       sealNanos = services.scheduler().getMonotonicNanos();
     }
@@ -223,6 +227,7 @@ public final class AppendPipeline {
         services.log().getEndOffset(),
         services.log().getDurablePosition().offset(),
         sequencer.getEntries().getFirstOffset());
+    return seals ? 0 : services.sealPacer().getRoundNanos() * 3 / 2;
   }
 
   private void recordAdmission(long arrivalNanos) {

@@ -169,10 +169,13 @@ final class AppendSequencer {
     bulkWindow.recordTotal(
         account.getBytes()
             - (entries.getEndOffset() - entries.getFirstOffset() + retries.size()) * SLOT_BYTES);
-    bulkWindow.recordCommit(
+    long latencyNanos = bulkWindow.recordCommit(
         commitOffset,
         entries.countBulkBytes(commitOffset),
         services.scheduler().getMonotonicNanos());
+    if (latencyNanos > 0) {
+      services.sealPacer().recordCommit(latencyNanos);
+    }
     long entryBytes = entries.acknowledgeEntries(commitOffset);
     if (!highestGroups.isEmpty()) {
       highestGroups.values().removeIf(group -> group.offset() < commitOffset);

@@ -109,14 +109,17 @@ final class BulkWindow {
     }
   }
 
-  void recordCommit(long commitOffset, long bulkBytes, long nowNanos) {
+  /** Returns the time from the seal to the commit of the timed batch, or 0 if it is pending. */
+  long recordCommit(long commitOffset, long bulkBytes, long nowNanos) {
+    long latencyNanos = 0;
     if (commitOffset >= probeEndOffset) {
+      latencyNanos = nowNanos - probeStartNanos;
       probeEndOffset = NO_PROBE;
       if (baseLatencyNanos > 0 || isBaseProbe) {
         long limitNanos = baseLatencyNanos > 0 ? baseLatencyNanos : MAX_BASE_LATENCY_NANOS;
-        baseLatencyNanos = Math.clamp(nowNanos - probeStartNanos, 1, limitNanos);
+        baseLatencyNanos = Math.clamp(latencyNanos, 1, limitNanos);
       }
-      saturated = nowNanos - probeStartNanos > getTargetNanos() / 2;
+      saturated = latencyNanos > getTargetNanos() / 2;
     }
 
     recentBytes =
@@ -124,6 +127,7 @@ final class BulkWindow {
             + bulkBytes;
     lastCommitNanos = nowNanos;
     uncommittedBytes -= bulkBytes;
+    return latencyNanos;
   }
 
   private long getTargetNanos() {

@@ -94,15 +94,15 @@ public final class HeartbeatRounds {
     sendRound(0, /* busy= */ true);
   }
 
-  /** Asks for a lease, unless the last request is recent. Only the head calls it. */
-  public void renewLease() {
+  /** Asks for a lease if {@link LeaseDuration#isRenewalDue}. Only the head calls it. */
+  public void renewLease(long minAgeNanos) {
     long nowNanos = services.scheduler().getMonotonicNanos();
-    if (renewSharedLeases(nowNanos)) {
+    if (renewSharedLeases(nowNanos, minAgeNanos)) {
       leaseDuration.skipRenewal(nowNanos);
       if (nowNanos - busyRoundNanos >= SHARED_ROUND_INTERVAL_NANOS) {
         announceActivity();
       }
-    } else if (leaseDuration.isRenewalDue(nowNanos)
+    } else if (leaseDuration.isRenewalDue(nowNanos, minAgeNanos)
         && (hasTickedSinceRenewal
             || getLastSequence() - getConfirmedSequence()
                 < LeaseDuration.MAX_PENDING_RENEWAL_COUNT)) {
@@ -204,7 +204,7 @@ public final class HeartbeatRounds {
   }
 
   /** Returns whether shared leases cover this log, so that its own rounds need to ask for none. */
-  private boolean renewSharedLeases(long nowNanos) {
+  private boolean renewSharedLeases(long nowNanos, long minAgeNanos) {
     boolean isShared = peers.length > 0;
     for (Peer peer : peers) {
       isShared &= peer.sharedLease != null && peer.sharedLease.recordUse(peer.activity, nowNanos);
@@ -214,7 +214,7 @@ public final class HeartbeatRounds {
     }
     for (Peer peer : peers) {
       SharedLease lease = Objects.requireNonNull(peer.sharedLease);
-      lease.renewLease(nowNanos);
+      lease.renewLease(nowNanos, minAgeNanos);
       isShared &= peer.applySharedLease();
       if (peer.leaseExpiryNanos - nowNanos <= 0) {
         lease.awaitReply(services.flushRequester());

@@ -20,6 +20,7 @@ final class LeaseDuration {
   private long targetNanos;
   private boolean hasRenewed;
   private long renewalNanos;
+  private long requestedNanos;
   private long adjustmentNanos;
 
   LeaseDuration(long minimumNanos, long roundTripNanos) {
@@ -27,8 +28,9 @@ final class LeaseDuration {
     setTarget(4 * roundTripNanos);
   }
 
-  boolean isRenewalDue(long nowNanos) {
-    return !hasRenewed || nowNanos - renewalNanos >= targetNanos / RENEWALS_PER_LEASE;
+  /** The caller may postpone a renewal until {@code minAgeNanos}, or half of the last lease. */
+  boolean isRenewalDue(long nowNanos, long minAgeNanos) {
+    return !hasRenewed || nowNanos - renewalNanos >= Math.max(targetNanos / RENEWALS_PER_LEASE, Math.min(minAgeNanos, requestedNanos / 2));
   }
 
   /** Returns the milliseconds to ask for. */
@@ -40,12 +42,14 @@ final class LeaseDuration {
     }
     long sparseNanos = Math.min(RENEWALS_PER_LEASE * (nowNanos - renewalNanos), MAX_SPARSE_NANOS);
     renewalNanos = nowNanos;
-    return (int) TimeUnit.NANOSECONDS.toMillis(Math.max(targetNanos, sparseNanos));
+    requestedNanos = Math.max(targetNanos, sparseNanos);
+    return (int) TimeUnit.NANOSECONDS.toMillis(requestedNanos);
   }
 
   /** Keeps the time under a shared lease from counting as a gap between appends. */
   void skipRenewal(long nowNanos) {
     renewalNanos = nowNanos - targetNanos / RENEWALS_PER_LEASE;
+    requestedNanos = 0;
   }
 
   /** Doubles or halves the lease, at most once in a round trip, to keep it at 2 to 8 of them. */

@@ -60,8 +60,8 @@ final class SharedLease {
   }
 
   /** Asks for a lease, unless the last request is recent. */
-  void renewLease(long nowNanos) {
-    if (duration.isRenewalDue(nowNanos)
+  void renewLease(long nowNanos, long minAgeNanos) {
+    if (duration.isRenewalDue(nowNanos, minAgeNanos)
         && (pendingRequestCount < LeaseDuration.MAX_PENDING_RENEWAL_COUNT
             || nowNanos - requestNanos >= Ticks.TICK_NANOS)) {
       pendingRequestCount++;

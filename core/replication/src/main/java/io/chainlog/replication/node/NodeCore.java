@@ -54,6 +54,9 @@ public final class NodeCore {
    */
   private static final long SHUTDOWN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final int MIN_TICK_SLICE_SIZE = 32;
+  private static final int MAX_TICK_SLICE_COUNT = 12;
+
   private final NodeDescriptor descriptor;
   private final NodeStore store;
   private final CatalogKeeper catalogKeeper;
@@ -408,8 +411,7 @@ public final class NodeCore {
 
   private void handleTick() {
     components.getBulkPacer().handleTick();
-    long nowNanos = scheduler.getMonotonicNanos();
-    replicas.values().forEach(replica -> replica.handleTick(nowNanos));
+    spreadReplicaTicks();
     // A joining node, a reused topic name and a raised retention limit wait for this report.
     if (catalogKeeper.detectSync()) {
       poller.requestUrgentPoll();
@@ -419,6 +421,30 @@ public final class NodeCore {
     tableBarrier.handleTick();
     finishShutdownIfSafe();
     scheduleTick(idle ? poller.computeIdleDelayNanos() : 0);
+  }
+
+  /** The ticks of many busy replicas in one task would delay every append on the node. */
+  private void spreadReplicaTicks() {
+    List<Integer> logIds = List.copyOf(replicas.keySet());
+    int sliceCount = isIdle(replicas.values()) ? 1 : Math.clamp(logIds.size() / MIN_TICK_SLICE_SIZE, 1, MAX_TICK_SLICE_COUNT);
+    for (int index = 0; index < sliceCount; index++) {
+      List<Integer> slice = logIds.subList(logIds.size() * index / sliceCount, logIds.size() * (index + 1) / sliceCount);
+      if (index == 0) {
+        tickReplicas(slice);
+      } else {
+        scheduler.schedule(Ticks.TICK_NANOS * index / sliceCount, () -> tickReplicas(slice));
+      }
+    }
+  }
+
+  private void tickReplicas(List<Integer> logIds) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    for (Integer logId : logIds) {
+      Replica replica = replicas.get(logId);
+      if (replica != null) {
+        replica.handleTick(nowNanos);
+      }
+    }
   }
 
   private boolean isIdle(Collection<Replica> checkedReplicas) {

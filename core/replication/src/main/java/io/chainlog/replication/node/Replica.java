@@ -73,6 +73,7 @@ final class Replica {
   private final TrimBoundaryCopier boundaryCopier;
   private final CopyConfirmations confirmations;
   private final RetentionTracker retention;
+  private final RepairSchedule repairs = new RepairSchedule();
   private final ArrayDeque<EarlyMessage> earlyMessages = new ArrayDeque<>();
   private @Nullable ChainConfiguration configuration;
   private @Nullable EpochRole role;
@@ -149,6 +150,7 @@ final class Replica {
       monitor.handleEpochEnd(configuration, next, member.getUnexplainedStallNanos());
     }
     configuration = next;
+    repairs.recordWork();
     monitor.recordWork();
     int memberIndex = diverged ? -1 : next.findMemberIndex(node.getIdentity());
     boolean learner =
@@ -250,6 +252,7 @@ final class Replica {
       monitor.recordRequest();
     } else if (message instanceof PeerMessage.CopyMessage) {
       monitor.recordWork();
+      repairs.recordWork();
     }
     switch (message) {
       case PeerMessage.RangeQuery query ->
@@ -300,14 +303,19 @@ final class Replica {
         nowNanos);
     reads.handleTick();
     role.handleTick();
-    parts.getRequestIds().handleTick();
-    copier.handleTick();
-    boundaryCopier.handleTick(configuration, nowNanos);
     if (appends != null) {
       appends.handleTick();
       retention.handleTick();
     }
-    node.getDestroyer().trimLog(log);
+    if (needsRepair(configuration)) {
+      repairs.recordWork();
+    }
+    if (repairs.claimTick(nowNanos)) {
+      parts.getRequestIds().handleTick();
+      copier.handleTick();
+      boundaryCopier.handleTick(configuration, nowNanos);
+      node.getDestroyer().trimLog(log);
+    }
     parts.requestFlush();
   }
 
@@ -317,11 +325,11 @@ final class Replica {
     if (role == null) {
       return;
     }
-    if (monitor.isBusy() && role instanceof MemberRole member && member.isHead()) {
-      member.getHeartbeats().renewLease();
-    }
     if (appends != null) {
-      appends.flushAppends();
+      long minLeaseAgeNanos = appends.flushAppends();
+      if (monitor.isBusy() && role instanceof MemberRole member) {
+        member.getHeartbeats().renewLease(minLeaseAgeNanos);
+      }
     }
     long commitOffset = log.getCommitOffset();
     ReplicaReport.Status status = role.getStatus();
@@ -438,10 +446,14 @@ final class Replica {
             ? member.isSettled()
             : role != null && role.getStatus() == ReplicaReport.Status.READY_TO_JOIN;
     return !isSettled
-        || chain.mode() == ChainConfiguration.Mode.FENCED
         || reads.hasSubscriptions()
         || (appends != null && appends.hasWaitingAppends())
         || log.getCommitOffset() < log.getEndOffset()
+        || needsRepair(chain);
+  }
+
+  private boolean needsRepair(ChainConfiguration chain) {
+    return chain.mode() == ChainConfiguration.Mode.FENCED
         || !log.hasDeduplicationState()
         || !log.getMissingRanges().isEmpty();
   }

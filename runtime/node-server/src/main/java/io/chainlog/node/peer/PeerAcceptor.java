@@ -1,5 +1,6 @@
 package io.chainlog.node.peer;
 
+import io.chainlog.transport.DelayedAckHandler;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.peer.PeerCodec;
@@ -170,6 +171,7 @@ public final class PeerAcceptor {
           () -> {
             if (handshake.purpose() == Purpose.REPLICATION) {
               trackConnection(channel, handshake.sender());
+              DelayedAckHandler.addHandler(channel);
             }
             channel
                 .pipeline()

@@ -32,9 +32,19 @@ class SealRoundScenarioTest extends Scenario {
     assertThat(countBatchesOfOneLog(20)).isGreaterThan(DURATION_MS * 9 / 10);
   }
 
-  /** Appends to each log of one head once a millisecond, and expects all answers within 10 ms. */
+  @RepeatedTest(2)
+  void lengthensRoundsWithTheCommitLatency() {
+    // A commit takes three hops, so a round is 6 to 20 ms.
+    assertThat(countBatchesOfOneLog(200, 4_000_000, 60)).isBetween(DURATION_MS / 20, DURATION_MS / 6);
+  }
+
   private int countBatchesOfOneLog(int clientCount) {
-    cluster = new SimulatedCluster(loop, new ClusterShape(3, 3, LOG_COUNT, 3, 2, 100_000, 200_000));
+    return countBatchesOfOneLog(clientCount, 100_000, 10);
+  }
+
+  /** Appends to each log of one head once a millisecond, and expects all answers in time. */
+  private int countBatchesOfOneLog(int clientCount, long latencyNanos, int timeoutMs) {
+    cluster = new SimulatedCluster(loop, new ClusterShape(3, 3, LOG_COUNT, 3, 2, latencyNanos, 200_000));
     startCluster();
     List<WireClient> clients =
         IntStream.range(0, clientCount)
@@ -51,7 +61,7 @@ class SealRoundScenarioTest extends Scenario {
         });
 
     List<List<Response>> responses = appendToLogs(nodeA, clients);
-    runFor(10);
+    runFor(timeoutMs);
 
     assertThat(responses).allMatch(Scenario::hasAcknowledgement);
     return firstOffsets.size();
