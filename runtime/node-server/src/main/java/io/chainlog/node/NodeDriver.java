@@ -2,6 +2,7 @@ package io.chainlog.node;
 
 import io.chainlog.archive.serve.ArchiveReader;
 import io.chainlog.archiver.ThreadedArchiveExecutor;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.NodeUtilization;
@@ -19,6 +20,7 @@ import io.chainlog.node.control.RelayRoutes;
 import io.chainlog.node.control.ShutdownFile;
 import io.chainlog.node.peer.PeerAcceptor;
 import io.chainlog.node.peer.PeerSender;
+import io.chainlog.node.peer.ReplicationChannels;
 import io.chainlog.node.runtime.NodeConfig;
 import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.node.runtime.NodeRuntime;
@@ -39,6 +41,7 @@ final class NodeDriver implements NodeEnvironment {
   private final NodeRuntime runtime;
   private final NodeDescriptor descriptor;
   private final NodeCore core;
+  private final ReplicationChannels replicationChannels;
   private final PeerSender peerSender;
   private final PollSender pollSender;
   private final ClientListener clientListener;
@@ -74,7 +77,13 @@ final class NodeDriver implements NodeEnvironment {
         new NodeCore(
             descriptor, config.controllerAddresses(), store, catalogFile, runtime.coreLoop(), this);
     relayRoutes = RelayRoutes.createForNode(descriptor, runtime.sockets().getSecurity());
-    peerSender = new PeerSender(runtime, core::handlePeerDisconnect, core::handlePeerMessage);
+    replicationChannels =
+        new ReplicationChannels(
+            runtime.coreLoop(),
+            config.nodeId(),
+            new PeerReceiver(),
+            () -> core.getTable().getClusterVersion() >= ClusterVersion.RELEASE_1_2);
+    peerSender = new PeerSender(runtime, replicationChannels);
     pollSender = new PollSender(runtime, this::handlePollReply, core::handleControllerDisconnect);
     var backend = new NodeBackend(runtime, core);
     clientListener = new ClientListener(ClientPort.createPort(runtime), clientLoops, _ -> backend);
@@ -86,17 +95,7 @@ final class NodeDriver implements NodeEnvironment {
     runtime.coreLoop().execute(core::startNode);
     runtime.coreLoop().execute(utilizationSampler::startSampling);
     clientListener.startListening();
-    new PeerAcceptor(
-            runtime,
-            this::handlePeerMessage,
-            core::handlePeerDisconnect,
-            core::handlePartialCopyFrame,
-            sender ->
-                (byteCount, pendingFrameBytes) ->
-                    runtime
-                        .coreLoop()
-                        .runGuarded(
-                            () -> core.handlePartialFrame(sender, byteCount, pendingFrameBytes)))
+    new PeerAcceptor(runtime, replicationChannels, core::handlePartialCopyFrame)
         .startListening(clientListener::addInternalConnection);
   }
 
@@ -199,20 +198,33 @@ final class NodeDriver implements NodeEnvironment {
     runtime.coreLoop().failNode(new IOException(reason));
   }
 
-  private void handlePeerMessage(NodeIdentity sender, PeerMessage message) {
-    if (message instanceof PeerMessage.Replicate replicate && !replicate.batch().isGap()) {
-      runtime
-          .coreLoop()
-          .recordEntries(replicate.batch().getEntryCount(), replicate.batch().getByteCount());
-    }
-    core.handlePeerMessage(sender, message);
-  }
-
   private void handlePollReply(String controllerAddress, PollReply reply) {
     core.handlePollReply(controllerAddress, reply);
     relayRoutes.applyTable(core.getTable());
     runtime.topicGeneration().set(core.getTable().getTopicGeneration());
     runtime.clusterId().set(core.getClusterId());
     core.getClock().findConfirmedTimeMs().ifPresent(credentialClock::recordClusterTime);
+  }
+
+  private final class PeerReceiver implements ReplicationChannels.Receiver {
+    @Override
+    public void handleMessage(NodeIdentity sender, PeerMessage message) {
+      if (message instanceof PeerMessage.Replicate replicate && !replicate.batch().isGap()) {
+        runtime
+            .coreLoop()
+            .recordEntries(replicate.batch().getEntryCount(), replicate.batch().getByteCount());
+      }
+      core.handlePeerMessage(sender, message);
+    }
+
+    @Override
+    public void handlePartialFrame(NodeIdentity sender, int byteCount, int pendingFrameBytes) {
+      core.handlePartialFrame(sender, byteCount, pendingFrameBytes);
+    }
+
+    @Override
+    public void handleDisconnect(NodeIdentity peer) {
+      core.handlePeerDisconnect(peer);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.chainlog.node;
 
+import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.TableUpdate;
@@ -26,6 +27,9 @@ final class TestController extends ScriptedController {
 
   volatile long topicGeneration;
   volatile String relayOnlyReason = "";
+
+  /** If not 0, each table has a catalog with this version. */
+  volatile int clusterVersion;
 
   /** If set, the reply to every poll. */
   volatile PollReply.Halted haltedReply;
@@ -79,7 +83,20 @@ final class TestController extends ScriptedController {
               table.copyLimitBytesPerSecond(),
               topicGeneration,
               List.of(),
-              null);
+              clusterVersion == 0
+                  ? null
+                  : new Catalog(
+                      topicGeneration,
+                      OTHER_LOG_ID + 1,
+                      table.topics(),
+                      List.of(),
+                      List.of(),
+                      List.of(),
+                      clusterId,
+                      0,
+                      clusterVersion,
+                      List.of(),
+                      0));
       message =
           new ControlMessage.PollResponse(
               new PollReply.Accepted(

@@ -38,6 +38,7 @@ public abstract class OutboundLink {
 
   private State state = State.DISCONNECTED;
   private @Nullable Channel channel;
+  private @Nullable Channel outputChannel;
   private long backoffNanos;
   private long lastAttemptNanos = System.nanoTime();
 
@@ -59,6 +60,19 @@ public abstract class OutboundLink {
   /** A connection was closed or could not be made. Never runs inside a call to this link. */
   protected abstract void handleDisconnect();
 
+  /** Runs on the link's loop before the first frames are written to {@code readyChannel}. */
+  protected void handleReady(Channel readyChannel) {}
+
+  /** Returns the connection for the next frames while the link's own is ready. */
+  protected Channel selectChannel(Channel ownChannel) {
+    return ownChannel;
+  }
+
+  /** Returns the connection that took the last frames, or null if the link is not ready. */
+  protected final @Nullable Channel getOutputChannel() {
+    return outputChannel;
+  }
+
   /** Returns a buffer with room for {@code byteCount} bytes, to which the caller appends frames. */
   public final ByteBuf reserveBuffer(int byteCount) {
     ByteBuf last = buffers.peekLast();
@@ -75,8 +89,8 @@ public abstract class OutboundLink {
     ByteBuf last = buffers.peekLast();
     return fullBufferBytes
         + (last == null ? 0 : last.readableBytes())
-        + (state == State.READY && channel != null && channel.isActive()
-            ? channel.bytesBeforeWritable()
+        + (outputChannel != null && outputChannel.isActive()
+            ? outputChannel.bytesBeforeWritable()
             : 0);
   }
 
@@ -90,22 +104,26 @@ public abstract class OutboundLink {
       return;
     }
     if (state == State.READY && channel != null) {
-      boolean hasBacklog =
-          channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
+      outputChannel = selectChannel(channel);
+      boolean hasBacklog = hasUnsentBytes(outputChannel);
       for (ByteBuf buffer; (buffer = buffers.pollFirst()) != null; ) {
         if (hasBacklog) {
           // Netty keeps the whole buffer until it is sent, and the limits count only its frames.
           buffer.capacity(buffer.writerIndex());
         }
-        var _ = channel.write(buffer, channel.voidPromise());
+        var _ = outputChannel.write(buffer, outputChannel.voidPromise());
       }
       fullBufferBytes = 0;
-      channel.flush();
+      outputChannel.flush();
     } else if (state == State.DISCONNECTED) {
       state = State.CONNECTING;
       long delayNanos = lastAttemptNanos + backoffNanos - System.nanoTime();
       var _ = loop.schedule(this::openConnection, delayNanos, TimeUnit.NANOSECONDS);
     }
+  }
+
+  protected static boolean hasUnsentBytes(Channel channel) {
+    return channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark();
   }
 
   /** Runs on the handshake's loop. */
@@ -128,6 +146,7 @@ public abstract class OutboundLink {
       channel = readyChannel;
       state = State.READY;
       backoffNanos = 0;
+      handleReady(readyChannel);
       flushFrames();
     }
   }
@@ -166,6 +185,7 @@ public abstract class OutboundLink {
   private void handleFailure() {
     state = State.DISCONNECTED;
     channel = null;
+    outputChannel = null;
     backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
     buffers.forEach(ByteBuf::release);
     buffers.clear();

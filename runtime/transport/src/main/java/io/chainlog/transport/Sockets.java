@@ -129,6 +129,17 @@ public final class Sockets {
   }
 
   /**
+   * Gives an accepted connection that carries this node's messages the timeout of an outgoing one.
+   */
+  public static void limitUnacknowledgedTime(Channel channel) {
+    if (Epoll.isAvailable()) {
+      channel
+          .config()
+          .setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_DATA_TIMEOUT_MS);
+    }
+  }
+
+  /**
    * Moves a connection to {@code loop}, and runs {@code action} there before its next read unless
    * it has closed.
    */

@@ -169,10 +169,11 @@ final class AppendSequencer {
     bulkWindow.recordTotal(
         account.getBytes()
             - (entries.getEndOffset() - entries.getFirstOffset() + retries.size()) * SLOT_BYTES);
-    long latencyNanos = bulkWindow.recordCommit(
-        commitOffset,
-        entries.countBulkBytes(commitOffset),
-        services.scheduler().getMonotonicNanos());
+    long latencyNanos =
+        bulkWindow.recordCommit(
+            commitOffset,
+            entries.countBulkBytes(commitOffset),
+            services.scheduler().getMonotonicNanos());
     if (latencyNanos > 0) {
       services.sealPacer().recordCommit(latencyNanos);
     }

@@ -20,7 +20,9 @@ public final class SealPacer {
   /** A node seals 400 batches a second without any cost that is worth a longer wait. */
   private static final long MAX_ROUND_NANOS_PER_LOG = TimeUnit.MICROSECONDS.toNanos(2500);
 
-  /** A fast chain has rounds of this length, up to {@code baseRoundNanos}, to save processor time. */
+  /**
+   * A fast chain has rounds of this length, up to {@code baseRoundNanos}, to save processor time.
+   */
   private static final long BASE_ROUND_NANOS_PER_LOG = TimeUnit.MICROSECONDS.toNanos(400);
 
   private static final int MAX_ROUND_INTERVAL_COUNT = 10;

@@ -30,7 +30,10 @@ final class LeaseDuration {
 
   /** The caller may postpone a renewal until {@code minAgeNanos}, or half of the last lease. */
   boolean isRenewalDue(long nowNanos, long minAgeNanos) {
-    return !hasRenewed || nowNanos - renewalNanos >= Math.max(targetNanos / RENEWALS_PER_LEASE, Math.min(minAgeNanos, requestedNanos / 2));
+    return !hasRenewed
+        || nowNanos - renewalNanos
+            >= Math.max(
+                targetNanos / RENEWALS_PER_LEASE, Math.min(minAgeNanos, requestedNanos / 2));
   }
 
   /** Returns the milliseconds to ask for. */

@@ -426,9 +426,14 @@ public final class NodeCore {
   /** The ticks of many busy replicas in one task would delay every append on the node. */
   private void spreadReplicaTicks() {
     List<Integer> logIds = List.copyOf(replicas.keySet());
-    int sliceCount = isIdle(replicas.values()) ? 1 : Math.clamp(logIds.size() / MIN_TICK_SLICE_SIZE, 1, MAX_TICK_SLICE_COUNT);
+    int sliceCount =
+        isIdle(replicas.values())
+            ? 1
+            : Math.clamp(logIds.size() / MIN_TICK_SLICE_SIZE, 1, MAX_TICK_SLICE_COUNT);
     for (int index = 0; index < sliceCount; index++) {
-      List<Integer> slice = logIds.subList(logIds.size() * index / sliceCount, logIds.size() * (index + 1) / sliceCount);
+      List<Integer> slice =
+          logIds.subList(
+              logIds.size() * index / sliceCount, logIds.size() * (index + 1) / sliceCount);
       if (index == 0) {
         tickReplicas(slice);
       } else {

@@ -1,6 +1,5 @@
 package io.chainlog.node.peer;
 
-import io.chainlog.transport.DelayedAckHandler;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.peer.PeerCodec;
@@ -19,18 +18,14 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * The incoming connections from other nodes. Handshakes are decoded on the background loop, and
@@ -52,27 +47,18 @@ public final class PeerAcceptor {
 
   private final NodeRuntime runtime;
   private final NodeLoop coreLoop;
-  private final BiConsumer<NodeIdentity, PeerMessage> messageHandler;
-  private final Consumer<NodeIdentity> disconnectHandler;
+  private final ReplicationChannels channels;
   private final Consumer<NodeIdentity> copyProgressHandler;
-  private final Function<NodeIdentity, FrameDecoder.ProgressListener> progressListeners;
 
-  /** The latest replication connection of each sender. Confined to the core loop. */
-  private final Map<NodeIdentity, Channel> channels = new HashMap<>();
-
-  /** All handlers run on the core loop. */
+  /** {@code copyProgressHandler} runs on the core loop. */
   public PeerAcceptor(
       NodeRuntime runtime,
-      BiConsumer<NodeIdentity, PeerMessage> messageHandler,
-      Consumer<NodeIdentity> disconnectHandler,
-      Consumer<NodeIdentity> copyProgressHandler,
-      Function<NodeIdentity, FrameDecoder.ProgressListener> progressListeners) {
-    this.progressListeners = progressListeners;
+      ReplicationChannels channels,
+      Consumer<NodeIdentity> copyProgressHandler) {
     this.runtime = runtime;
     this.holders = runtime.config().livenessConnections() ? ProcessHolders.INSTANCES : List.of();
     this.coreLoop = runtime.coreLoop();
-    this.messageHandler = messageHandler;
-    this.disconnectHandler = disconnectHandler;
+    this.channels = channels;
     this.copyProgressHandler = copyProgressHandler;
   }
 
@@ -86,11 +72,12 @@ public final class PeerAcceptor {
             channel -> initializeChannel(channel, clientInitializer));
   }
 
+  static RecvByteBufAllocator createReadAllocator() {
+    return new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES);
+  }
+
   private void initializeChannel(Channel channel, Consumer<Channel> clientInitializer) {
-    channel
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+    channel.config().setRecvByteBufAllocator(createReadAllocator());
     Future<?> timeout =
         channel
             .eventLoop()
@@ -162,7 +149,7 @@ public final class PeerAcceptor {
           runtime.copyLoop(),
           () -> {
             observeCopyProgress(channel, handshake.sender());
-            acceptConnection(channel, handshake.sender(), coreLoop);
+            acceptMessages(channel, message -> submitMessage(handshake.sender(), message));
           });
     } else {
       Sockets.moveChannel(
@@ -170,14 +157,10 @@ public final class PeerAcceptor {
           coreLoop.getEventLoop(),
           () -> {
             if (handshake.purpose() == Purpose.REPLICATION) {
-              trackConnection(channel, handshake.sender());
-              DelayedAckHandler.addHandler(channel);
+              channels.addAcceptedChannel(channel, handshake.sender());
             }
-            channel
-                .pipeline()
-                .get(FrameDecoder.class)
-                .observePartialFrames(progressListeners.apply(handshake.sender()));
-            acceptConnection(channel, handshake.sender(), coreLoop::runGuarded);
+            channels.receiveMessages(channel, handshake.sender());
+            var _ = sendReply(channel, "");
           });
     }
   }
@@ -209,7 +192,7 @@ public final class PeerAcceptor {
   /** A sender that does not read its echoes loses them, so that they take no memory. */
   private void handleEchoMessage(Channel channel, NodeIdentity sender, PeerMessage message) {
     if (!(message instanceof PeerMessage.Echo)) {
-      coreLoop.execute(() -> messageHandler.accept(sender, message));
+      submitMessage(sender, message);
     } else if (channel.isWritable()) {
       ByteBuf frame = channel.alloc().buffer();
       PeerCodec.encodeMessage(message, frame);
@@ -250,23 +233,8 @@ public final class PeerAcceptor {
                 });
   }
 
-  private void trackConnection(Channel channel, NodeIdentity sender) {
-    Channel previous = channels.put(sender, channel);
-    if (previous != null) {
-      var _ = previous.close();
-    }
-    Runnable reportClose =
-        () -> {
-          if (channels.remove(sender, channel)) {
-            disconnectHandler.accept(sender);
-          }
-        };
-    var _ = channel.closeFuture().addListener(_ -> coreLoop.execute(reportClose));
-  }
-
-  private void acceptConnection(Channel channel, NodeIdentity sender, Executor deliveryExecutor) {
-    acceptMessages(
-        channel, message -> deliveryExecutor.execute(() -> messageHandler.accept(sender, message)));
+  private void submitMessage(NodeIdentity sender, PeerMessage message) {
+    coreLoop.execute(() -> channels.deliverMessage(sender, message));
   }
 
   private static void acceptMessages(Channel channel, Consumer<PeerMessage> handler) {

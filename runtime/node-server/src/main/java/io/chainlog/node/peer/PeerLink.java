@@ -14,6 +14,7 @@ import io.chainlog.transport.HostPort;
 import io.chainlog.transport.OutboundLink;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -24,12 +25,18 @@ final class PeerLink extends OutboundLink {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
   private static final long HARD_LIMIT_BYTES = 32 << 20;
 
+  /**
+   * At the change to the shared connection, a frame can pass earlier ones, which the receiver then
+   * requests again. That must not happen during the failover for which a link was opened.
+   */
+  private static final long SHARING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final NodeRuntime runtime;
   private final NodeDescriptor target;
   private final Purpose purpose;
-  private final Consumer<PeerMessage> echoHandler;
+  private final ReplicationChannels channels;
   private final Consumer<NodeIdentity> disconnectHandler;
-  private BacklogTimer backlogTimer = new BacklogTimer();
+  private long readyNanos;
   private String lastRefusal = "";
 
   /** Whether the link is in its sender's list of links to flush. */
@@ -40,7 +47,7 @@ final class PeerLink extends OutboundLink {
       NodeDescriptor target,
       Purpose purpose,
       Consumer<NodeIdentity> disconnectHandler,
-      Consumer<PeerMessage> echoHandler) {
+      ReplicationChannels channels) {
     super(
         runtime.sockets(),
         purpose == Purpose.COPY ? runtime.copyLoop() : runtime.coreLoop().getEventLoop(),
@@ -49,12 +56,14 @@ final class PeerLink extends OutboundLink {
     this.runtime = runtime;
     this.target = target;
     this.purpose = purpose;
-    this.echoHandler = echoHandler;
+    this.channels = channels;
     this.disconnectHandler = disconnectHandler;
   }
 
   long getBacklogNanos() {
-    return backlogTimer.getBacklogNanos();
+    Channel channel = getOutputChannel();
+    BacklogTimer timer = channel == null ? null : channel.pipeline().get(BacklogTimer.class);
+    return timer == null ? 0 : timer.getBacklogNanos();
   }
 
   Purpose getPurpose() {
@@ -94,14 +103,39 @@ final class PeerLink extends OutboundLink {
 
   @Override
   protected void initializeChannel(Channel channel) {
-    backlogTimer = new BacklogTimer();
-    channel.pipeline().addLast(backlogTimer);
+    channel.config().setRecvByteBufAllocator(PeerAcceptor.createReadAllocator());
+    channel.pipeline().addLast(new BacklogTimer());
     expectReply(runtime, channel, this::handleReply);
   }
 
   @Override
   protected void handleConnect(Channel channel) {
     sendHandshake(runtime, channel, purpose, target.identity());
+  }
+
+  @Override
+  protected void handleReady(Channel readyChannel) {
+    readyNanos = System.nanoTime();
+    if (purpose == Purpose.REPLICATION || purpose == Purpose.ECHO) {
+      channels.receiveMessages(readyChannel, target.identity());
+    }
+  }
+
+  @Override
+  protected Channel selectChannel(Channel ownChannel) {
+    Channel previous = getOutputChannel();
+    if (purpose != Purpose.REPLICATION || previous == null) {
+      return ownChannel;
+    } else if (!previous.equals(ownChannel)) {
+      return previous.isActive() ? previous : ownChannel;
+    }
+    Channel shared = channels.findSharedChannel(target.identity());
+    return shared != null
+            && shared.isActive()
+            && !hasUnsentBytes(ownChannel)
+            && System.nanoTime() - readyNanos >= SHARING_DELAY_NANOS
+        ? shared
+        : ownChannel;
   }
 
   @Override
@@ -118,15 +152,11 @@ final class PeerLink extends OutboundLink {
 
   private void handleReply(Channel channel, String refusal) {
     if (refusal.isEmpty()) {
-      if (purpose == Purpose.ECHO) {
-        channel
-            .pipeline()
-            .get(FrameDecoder.class)
-            .replaceHandler(
-                PeerHandshake.MAX_FRAME_BYTES,
-                (input, frameBytes) ->
-                    PeerCodec.decodeMessage(input, frameBytes).ifPresent(echoHandler));
-      }
+      // Messages that arrive before the connection is on the core loop are lost.
+      channel
+          .pipeline()
+          .get(FrameDecoder.class)
+          .replaceHandler(PeerCodec.MAX_FRAME_BYTES, ByteBuf::skipBytes);
       markReady(channel);
       if (purpose == Purpose.REPLICATION) {
         runtime.backgroundLoop().execute(() -> openLivenessLinks(channel));

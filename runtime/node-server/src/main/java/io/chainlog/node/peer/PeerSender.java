@@ -10,8 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The outgoing connections to other nodes. Its methods run on the core loop. */
@@ -19,8 +17,7 @@ public final class PeerSender {
   private static final long SOFT_LIMIT_BYTES = 4 << 20;
 
   private final NodeRuntime runtime;
-  private final Consumer<NodeIdentity> disconnectHandler;
-  private final BiConsumer<NodeIdentity, PeerMessage> echoHandler;
+  private final ReplicationChannels channels;
 
   /** By node id. A chain may still list a dead process while another lists its successor. */
   private final Map<String, List<PeerLink>> links = new HashMap<>();
@@ -35,14 +32,9 @@ public final class PeerSender {
   /** Confined to the copy loop. */
   private final Map<NodeIdentity, PeerLink> copyLinks = new HashMap<>();
 
-  public PeerSender(
-      NodeRuntime runtime,
-      Consumer<NodeIdentity> disconnectHandler,
-      BiConsumer<NodeIdentity, PeerMessage> echoHandler) {
+  public PeerSender(NodeRuntime runtime, ReplicationChannels channels) {
     this.runtime = runtime;
-    this.echoHandler = echoHandler;
-    this.disconnectHandler =
-        identity -> runtime.coreLoop().runGuarded(() -> disconnectHandler.accept(identity));
+    this.channels = channels;
   }
 
   public void sendMessage(NodeDescriptor target, Purpose purpose, PeerMessage message) {
@@ -117,9 +109,8 @@ public final class PeerSender {
             runtime,
             target,
             purpose,
-            purpose == Purpose.REPLICATION ? disconnectHandler : _ -> {},
-            echo ->
-                runtime.coreLoop().runGuarded(() -> echoHandler.accept(target.identity(), echo)));
+            purpose == Purpose.REPLICATION ? channels::reportDisconnect : _ -> {},
+            channels);
     nodeLinks.add(link);
     return link;
   }
@@ -129,7 +120,7 @@ public final class PeerSender {
     PeerLink link =
         copyLinks.computeIfAbsent(
             target.identity(),
-            _ -> new PeerLink(runtime, target, Purpose.COPY, copyLinks::remove, _ -> {}));
+            _ -> new PeerLink(runtime, target, Purpose.COPY, copyLinks::remove, channels));
     link.queueMessage(message);
     link.flushFrames();
   }

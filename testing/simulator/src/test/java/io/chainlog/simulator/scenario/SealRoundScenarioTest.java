@@ -35,7 +35,8 @@ class SealRoundScenarioTest extends Scenario {
   @RepeatedTest(2)
   void lengthensRoundsWithTheCommitLatency() {
     // A commit takes three hops, so a round is 6 to 20 ms.
-    assertThat(countBatchesOfOneLog(200, 4_000_000, 60)).isBetween(DURATION_MS / 20, DURATION_MS / 6);
+    assertThat(countBatchesOfOneLog(200, 4_000_000, 60))
+        .isBetween(DURATION_MS / 20, DURATION_MS / 6);
   }
 
   private int countBatchesOfOneLog(int clientCount) {
@@ -44,7 +45,8 @@ class SealRoundScenarioTest extends Scenario {
 
   /** Appends to each log of one head once a millisecond, and expects all answers in time. */
   private int countBatchesOfOneLog(int clientCount, long latencyNanos, int timeoutMs) {
-    cluster = new SimulatedCluster(loop, new ClusterShape(3, 3, LOG_COUNT, 3, 2, latencyNanos, 200_000));
+    cluster =
+        new SimulatedCluster(loop, new ClusterShape(3, 3, LOG_COUNT, 3, 2, latencyNanos, 200_000));
     startCluster();
     List<WireClient> clients =
         IntStream.range(0, clientCount)
