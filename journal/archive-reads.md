@@ -26,7 +26,7 @@ it gave up entries that the archive had, a resent request was appended again, an
 | `read --archive` printed a request twice after `set-archive none`, `accept-data-loss` and the same URL again | The loss of only the ids of trimmed entries was not recorded, so the next history did not hide them. | Removing duplicates in the reader needs a lookup in all older objects for each entry. The controllers do not know which of the trimmed ids a replica lacks. | The loss is recorded for the offsets that no archive serves. That can hide entries that were never sent again; `--history` reads them. |
 
 `ArchiveReaderTest` and `ArchivedRequestIdScenarioTest` failed before the fixes. The second printed the request ids 0 to 12, and then 5.
-One case is left: the ids of a damaged object are given up while its archive is set, one of its requests is sent again, and the object is then restored.
+One case was fixed later: the ids of a damaged object are given up while its archive is set, one of its requests is sent again, and the object is then restored.
 See [repaired-archive-object](bugs/repaired-archive-object.md).
 
 ## Wrong guesses

@@ -1,11 +1,14 @@
-# ids-before-archive (open): a restore lacks the ids of entries that were trimmed before archiving began
+# ids-before-archive: a restore lacked the ids of entries that were trimmed before archiving began
 
 - **Found by:** a model developer, by reading.
-- **Symptom:** After a restore, a retry of such an entry is appended again, unless the archive has a higher id of its client.
-- **Cause:** The archiver takes ids from the entries that it uploads. Those of earlier entries are only in the nodes' client index.
-- **Proof that the restore cannot refuse it:** Take two clusters that differ only in the client id of one such entry, X in one and Y in the other. Their archives are equal.
-  A request of X is a retry in the first and a new client's first request in the second. Refusing it means refusing every new client, and every id above a known client's highest, for ever.
-- **Fix, not built:** The first job of a history whose start offset is above the topic's first one pages through a replica's client index, as a new member does with `ClientPageReply`,
-  and stores it as an `IdSummary` that ends at the start offset. The restore then gives up no ids, and such a retry gets `REQUEST_EXPIRED`, as after an expiry.
-  It needs a client request for those pages under the `archive` permission, and trims must wait for that summary.
-- **Test:** `LateArchiveRestoreScenarioTest.refusesARetryAboveTheHighestArchivedId` is expected to fail. `refusesARetryBelowTheHighestArchivedId` checks the part that is refused.
+- **Symptom:** After a restore, a retry of such an entry was appended again, unless the archive had a higher id of its client.
+  Every unarchived id below that one was refused, so a client with random ids could hardly append.
+- **Cause:** The archiver took ids only from the entries that it uploaded. Those of earlier entries were only in the nodes' client index.
+  No restore could refuse them: two clusters that differ only in the client id of one such entry had equal archives.
+- **Fix:** A new history first copies the client index, in the pages that replicas exchange. A restored replica imports them as it does from a holder.
+  The restore no longer gives up any ids; a bad page waits for a repair or for `accept-data-loss`. A log without an archived entry now resumes at its archive's start, so it reads them too.
+- **Tried first:** Only each client's highest id. The existing test then could not append the new id 11 after the id 1,000,000: every lower id was undecidable for ever.
+- **Rejected:** Importing the exact ids as committed. The index also has the ids of later entries, and `REQUEST_EXPIRED` would report one that the restore lost as stored.
+  Subtracting those needs the id pages of the whole backlog. They are imported as undecidable, a set that now holds any ranges instead of one from 0.
+- **Cost:** The first upload waits for the pages. By arithmetic, that is about 50 bytes for each client with rising ids, and 8 for each random id.
+- **Test:** `LateArchiveRestoreScenarioTest`, and `LogUploaderTest.storesTheEarlierIdsBeforeTheHistoryAndReplacesADamagedPageInTheNext`.

@@ -1,12 +1,12 @@
-# repaired-archive-object (open): a request is read twice after its damaged object is repaired
+# repaired-archive-object: a request was read twice after its damaged object was repaired
 
 - **Found by:** a model developer, by reading.
-- **Symptom:** No replica has the ids of trimmed entries, and their object is damaged. `accept-data-loss` gives the ids up, a retry is appended again, and the object is restored from a backup of the store.
-  The archive then has the request at two offsets.
-- **Cause:** `DataLossAcceptance.acceptRanges` records lost ids only for offsets that no archive serves. The controllers know that a replica lacks some ids below its start offset, but not which.
-- **Rejected:** Recording all trimmed offsets hides every intact object from the readers, which is worse than the duplicate.
-- **Fix, not built:** The replica gets the offsets from `ArchivedIds.corruptRanges`. Add them to `ReplicaReport`, and pass them to `LogEditor.recordLostIds`.
-  The next history then has a gap there, as for any other lost ids. It changes the wire format and the history id, so it needs the simulator's archive seeds.
-- **Extent:** The first test did not reproduce it. A retry below its client's highest known id was not acknowledged, and an intact id summary made the loss unnecessary.
-  So the request must be above the client's other ids, and no summary may cover the object.
-- **Test:** `ArchivedRequestIdScenarioTest.readsARequestOnceAfterItsObjectIsRepaired` is expected to fail.
+- **Symptom:** No replica had the ids of trimmed entries, and their object was damaged. `accept-data-loss` gave the ids up, a retry was appended again, and the object was restored from a backup of the store.
+  The archive then had the request at two offsets.
+- **Cause:** The controllers knew that a replica lacked some ids below its start offset, but not which, so they recorded no loss for offsets that an archive serves.
+- **Fix:** The first member reports the offsets whose highest ids it could not read, and they become an ordinary lost range. The preview counts them, nodes answer `OFFSET_LOST`,
+  and the next history has a gap there, all by existing code.
+- **The same kind:** The order to give up ids covers all trimmed offsets. A replica that lost imported ids in a crash, or another first member, then gave up those of intact objects too.
+  It now reads highest ids from the archive despite that order, and waits for a further acceptance if it cannot. This was found by reading, and has no test of its own.
+- **Rejected:** Recording all trimmed offsets hides every intact object. Recording only lost ids, as without an archive, previews "0 entries" although readers lose some.
+- **Test:** `ArchivedRequestIdScenarioTest.readsARequestOnceAfterItsObjectIsRepaired`. It needs a request above its client's other ids, and no summary that covers the object.

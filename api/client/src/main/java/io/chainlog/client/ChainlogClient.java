@@ -1,5 +1,6 @@
 package io.chainlog.client;
 
+import io.chainlog.protocol.Response;
 import io.chainlog.client.core.AppendSubmission;
 import io.chainlog.client.core.ClientCore;
 import io.chainlog.client.core.LogSubscription;
@@ -247,6 +248,12 @@ public final class ChainlogClient implements AutoCloseable {
   public CompletableFuture<Long> findOffsetBySize(LogName log, long byteCount) {
     Arguments.checkNonNegative("byteCount", byteCount);
     return handle.callCore(core -> core.findOffsetBySize(log, byteCount));
+  }
+
+  /** Returns one page of the log's client index. For the archiver; not a supported API. */
+  public CompletableFuture<Response.RequestIdPage> listRequestIds(
+      LogName log, long endOffset, boolean exact, byte[] resumeKey) {
+    return handle.callCore(core -> core.listRequestIds(log, endOffset, exact, resumeKey));
   }
 
   /** Returns the first offset appended at or after {@code timestampMs}, else the latest offset. */

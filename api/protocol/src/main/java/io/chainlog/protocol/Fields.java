@@ -13,8 +13,15 @@ public final class Fields {
   private Fields() {}
 
   public static void writeString(ByteBuf output, String value) {
-    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+    writeSizedBytes(output, value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static void writeSizedBytes(ByteBuf output, byte[] bytes) {
     output.writeInt(bytes.length).writeBytes(bytes);
+  }
+
+  static byte[] readSizedBytes(ByteBuf input) {
+    return readBytes(input, input.readInt());
   }
 
   public static String readString(ByteBuf input) {

@@ -46,6 +46,7 @@ public final class RequestCodec {
   private static final int UNSUBSCRIBE = 13;
   private static final int FIND_SIZE_BOUNDARY = 15;
   private static final int FIND_PRODUCER_TIMESTAMP = 16;
+  private static final int LIST_REQUEST_IDS = 17;
   private static final int DECLARE_STREAM = 22;
   private static final int DECLARE_SENDER = 23;
   private static final int WATCH_ROUTE = 40;
@@ -128,6 +129,9 @@ public final class RequestCodec {
           .writeLong(find.timestampMs());
     } else if (request instanceof Request.GetHighestRequestId highest) {
       writeString(beginLogFrame(output, GET_HIGHEST_REQUEST_ID, highest), highest.clientId());
+    } else if (request instanceof Request.ListRequestIds list) {
+      beginLogFrame(output, LIST_REQUEST_IDS, list).writeLong(list.endOffset()).writeBoolean(list.exact());
+      Fields.writeSizedBytes(output, list.resumeKey());
     } else if (request instanceof Request.FindRequest find) {
       writeString(beginLogFrame(output, FIND_REQUEST, find), find.clientId());
       output.writeLong(find.requestId());
@@ -210,6 +214,9 @@ public final class RequestCodec {
               id, frame.readInt(), frame.readLong(), type == FIND_PRODUCER_TIMESTAMP);
       case GET_HIGHEST_REQUEST_ID ->
           new Request.GetHighestRequestId(id, frame.readInt(), readString(frame));
+      case LIST_REQUEST_IDS ->
+          new Request.ListRequestIds(
+              id, frame.readInt(), frame.readLong(), frame.readBoolean(), Fields.readSizedBytes(frame));
       case FIND_REQUEST ->
           new Request.FindRequest(id, frame.readInt(), readString(frame), frame.readLong());
       case SUBSCRIBE ->

@@ -98,6 +98,15 @@ public sealed interface Response {
   /** The answer to a query for one offset or one request id. */
   record QueryResult(int correlationId, long value) implements Response {}
 
+  /**
+   * One page of a log's client index, for an archive.
+   *
+   * @param rows as {@code docs/archive-format.md} specifies them
+   * @param resumeKey names the next page, and is empty in the last one
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record RequestIdPage(int correlationId, byte[] rows, byte[] resumeKey) implements Response {}
+
   /** The node is about to stop, so the second address of each log that it heads becomes head. */
   record Stopping(int correlationId) implements Response {}
 

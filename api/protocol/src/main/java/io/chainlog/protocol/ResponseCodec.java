@@ -27,6 +27,7 @@ public final class ResponseCodec {
   private static final int STOPPING = 76;
   private static final int WELCOME_WITH_OPTIONS = 77;
   private static final int THROTTLED = 78;
+  private static final int REQUEST_ID_PAGE = 79;
 
   private ResponseCodec() {}
 
@@ -111,6 +112,9 @@ public final class ResponseCodec {
                         .writeLong(gap.toOffset())
                         .writeByte(gap.kind().getCode()));
       }
+    } else if (response instanceof Response.RequestIdPage page) {
+      Fields.writeSizedBytes(beginFrame(output, REQUEST_ID_PAGE, correlationId), page.rows());
+      Fields.writeSizedBytes(output, page.resumeKey());
     } else if (response instanceof Response.QueryResult result) {
       beginFrame(output, QUERY_RESULT, correlationId).writeLong(result.value());
     } else {
@@ -155,6 +159,9 @@ public final class ResponseCodec {
               frame.readLong(),
               frame.isReadable() ? readList(frame, ResponseCodec::readGap) : List.of());
       case QUERY_RESULT -> new Response.QueryResult(id, frame.readLong());
+      case REQUEST_ID_PAGE ->
+          new Response.RequestIdPage(
+              id, Fields.readSizedBytes(frame), Fields.readSizedBytes(frame));
       case ADMIN -> new Response.Admin(id, readString(frame));
       default -> throw new MalformedDataException("unknown response type=" + type);
     };

@@ -41,6 +41,8 @@ class CodecPropertyTest {
     }
     for (Response response : responses) {
       assertThat(ResponseCodec.decodeResponse(stream, FrameFormat.findFrameBytes(stream, 9999)))
+          .usingRecursiveComparison()
+          .withStrictTypeChecking()
           .isEqualTo(response);
     }
     assertThat(stream.readableBytes()).isZero();

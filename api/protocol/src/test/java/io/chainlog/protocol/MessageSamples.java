@@ -54,6 +54,7 @@ final class MessageSamples {
         new Request.FindSizeBoundary(id, logId, random.nextLong()),
         new Request.FindTimestamp(id, logId, random.nextLong(), random.nextBoolean()),
         new Request.GetHighestRequestId(id, logId, createText()),
+        new Request.ListRequestIds(id, logId, random.nextLong(), random.nextBoolean(), createEntry()),
         new Request.FindRequest(id, logId, createText(), random.nextLong()),
         new Request.Subscribe(id, logId, random.nextLong(), random.nextInt()),
         new Request.GrantCredit(id, logId, random.nextInt()),
@@ -95,6 +96,7 @@ final class MessageSamples {
         new Response.OutcomeUnknown(id, createRoute()),
         new Response.Entries(id, batches, random.nextLong()),
         new Response.OffsetRange(id, random.nextLong(), random.nextLong()),
+        new Response.RequestIdPage(id, createEntry(), createEntry()),
         new Response.QueryResult(id, random.nextLong()),
         new Response.Admin(id, createText()));
   }

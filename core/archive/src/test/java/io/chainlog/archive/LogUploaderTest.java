@@ -1,5 +1,8 @@
 package io.chainlog.archive;
 
+import io.chainlog.archive.format.StoredHistory;
+import io.chainlog.archive.format.EarlierIdPage;
+import io.chainlog.archive.read.EarlierIds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +59,35 @@ class LogUploaderTest extends ArchiveFixture {
 
     log.uploadAll(store);
     assertArchiveEquals(log);
+  }
+
+  @Test
+  void storesTheEarlierIdsBeforeTheHistoryAndReplacesADamagedPageInTheNext() {
+    log.appendBatches(10);
+    log.trimOffset = 15;
+    log.archiveStartOffset = 15;
+    var checkCount = new AtomicInteger();
+    log.requestObserver =
+        _ -> {
+          if (checkCount.incrementAndGet() == 3) {
+            throw new IllegalStateException("killed after the first page");
+          }
+        };
+    assertThatThrownBy(() -> log.uploadAll(store)).hasMessage("killed after the first page");
+    assertThat(StoredHistory.findHistory(store, ModelLog.LOCATION, 1)).isNull();
+    log.uploadAll(store);
+    assertThat(EarlierIds.findProblem(openLog(), 0)).isEmpty();
+
+    String key = EarlierIdPage.formatKey(ModelLog.LOCATION, 1, true, new byte[2]);
+    replaceObject(key, bytes -> flipBit(bytes, 0));
+    assertThat(EarlierIds.findProblem(openLog(), 0).orElseThrow()).contains(key);
+    log.historyId = 2;
+    log.uploadAll(store);
+
+    assertThat(EarlierIds.findProblem(openLog(2L), 0)).isEmpty();
+    assertThat(EarlierIds.readPage(openLog(2L), true, new byte[2]).rows()).containsExactly(2);
+    assertThat(store.listKeys(ModelLog.LOCATION.formatDirectory(2) + "earlier-ids/", "", 9))
+        .hasSize(1);
   }
 
   @Test

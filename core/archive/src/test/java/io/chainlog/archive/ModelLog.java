@@ -1,5 +1,6 @@
 package io.chainlog.archive;
 
+import io.chainlog.protocol.Response;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,6 +48,7 @@ final class ModelLog implements ClusterConnection {
   String topicName = LOCATION.topic();
   long historyId = 1;
   long trimOffset;
+  long archiveStartOffset;
   long archivedOffset;
   long nextRequestId;
   String digest = "";
@@ -122,7 +124,7 @@ final class ModelLog implements ClusterConnection {
   UploadJob createJob() {
     var topic =
         new TopicDescriptor(topicName, LOCATION.topicId(), List.of(0), 3, 2, 0, 0)
-            .withArchive(new ArchiveSettings("s3://bucket", 1, 0, List.of(0L), List.of(), false));
+            .withArchive(new ArchiveSettings("s3://bucket", 1, 0, List.of(archiveStartOffset), List.of(), false));
     boolean isConfirmed = reportedHistoryId == historyId;
     return new UploadJob(
         topic,
@@ -162,6 +164,15 @@ final class ModelLog implements ClusterConnection {
   @Override
   public CompletableFuture<Long> getLatestOffset(LogName log) {
     return CompletableFuture.completedFuture(getEndOffset());
+  }
+
+  /** Each section of the index has three pages, whose rows are their number. */
+  @Override
+  public CompletableFuture<Response.RequestIdPage> listRequestIds(
+      LogName log, long endOffset, boolean exact, byte[] resumeKey) {
+    byte[] rows = {(byte) resumeKey.length};
+    return CompletableFuture.completedFuture(
+        new Response.RequestIdPage(0, rows, new byte[(resumeKey.length + 1) % 3]));
   }
 
   @Override

@@ -435,7 +435,7 @@ final class ModelNode implements PollConnection {
                     false,
                     comparedHolders,
                     List.of(),
-                    null)));
+                    null, List.of())));
     var descriptor =
         new NodeDescriptor(
             identity, host + ":1", host + ":2", "", hostLabel, rack, "", directoryFingerprint, "");

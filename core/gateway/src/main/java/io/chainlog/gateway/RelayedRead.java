@@ -95,6 +95,8 @@ final class RelayedRead implements Consumer<Response> {
           new Request.FindSizeBoundary(attemptId, logId, query.byteCount());
       case Request.GetHighestRequestId query ->
           new Request.GetHighestRequestId(attemptId, logId, query.clientId());
+      case Request.ListRequestIds query ->
+          new Request.ListRequestIds(attemptId, logId, query.endOffset(), query.exact(), query.resumeKey());
       case Request.FindRequest query ->
           new Request.FindRequest(attemptId, logId, query.clientId(), query.requestId());
       default -> throw new InvariantViolationError("request=" + request + " is not a read");
@@ -169,6 +171,8 @@ final class RelayedRead implements Consumer<Response> {
       case Response.OffsetRange range ->
           new Response.OffsetRange(id, range.startOffset(), range.latestOffset(), range.gaps());
       case Response.QueryResult result -> new Response.QueryResult(id, result.value());
+      case Response.RequestIdPage page ->
+          new Response.RequestIdPage(id, page.rows(), page.resumeKey());
       case Response.Refused refusal ->
           new Response.Refused(id, refusal.code(), refusal.message(), null);
       default ->

@@ -1,5 +1,6 @@
 package io.chainlog.replication;
 
+import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.LogPosition;
@@ -40,14 +41,21 @@ public final class LogArchive {
     return OffsetRanges.createRanges(bounds.getArchiveStartOffset(), Long.MAX_VALUE);
   }
 
-  /** Like {@link #listArchiveRanges}, with the expired offsets, whose request ids remain. */
+  /** Like {@link #listArchiveRanges}, with the offsets of which it has only the request ids. */
   public List<OffsetRange> listIdRanges() {
+    return listArchiveRanges().isEmpty()
+        ? List.of()
+        : OffsetRanges.createRanges(bounds.getFirstOffset(), Long.MAX_VALUE);
+  }
+
+  /** Returns the offsets that were trimmed before the archive began, or none without an archive. */
+  public List<OffsetRange> listEarlierRanges() {
     TopicDescriptor topic = table.findTopicOfLog(log.getLogId());
     return topic == null || !topic.archive().isEnabled()
         ? List.of()
         : OffsetRanges.createRanges(
-            topic.archive().startOffsets().get(topic.logIds().indexOf(log.getLogId())),
-            Long.MAX_VALUE);
+            bounds.getFirstOffset(),
+            topic.archive().startOffsets().get(topic.logIds().indexOf(log.getLogId())));
   }
 
   /** Returns whether the log was restored from its archive, and does not continue it yet. */
@@ -59,6 +67,10 @@ public final class LogArchive {
   public void readRequestIds(
       OffsetRange range, boolean exact, Consumer<ArchiveResult<ArchivedIds>> callback) {
     callSource(callback, reference -> source.readRequestIds(reference, range, exact, callback));
+  }
+
+  public void readEarlierIds(boolean exact, byte[] resumeKey, Consumer<ArchiveResult<ClientPage>> callback) {
+    callSource(callback, reference -> source.readEarlierIds(reference, exact, resumeKey, callback));
   }
 
   public boolean isServed() {

@@ -166,6 +166,13 @@ public final class LogBounds {
     return ranges;
   }
 
+  /** Returns the offsets whose requests an operator has allowed to be appended again. */
+  public List<OffsetRange> listRangesWithLostIds() {
+    return table.listLosses(log.getLogId()).stream()
+        .map(Catalog.AcceptedLoss::listRangesWithLostIds)
+        .reduce(List.of(), OffsetRanges::mergeRanges);
+  }
+
   /** Release 1.1.0 serves whole batches, and only its own compaction trims the checkpoints. */
   private boolean hasExactTrims(TopicDescriptor topic) {
     return table.getClusterVersion() >= ClusterVersion.RELEASE_1_2

@@ -61,5 +61,12 @@ public record Catalog(
       LogPosition resumePosition,
       List<OffsetRange> ranges,
       @SinceVersion(ClusterVersion.RELEASE_1_2) long gapEndOffset,
-      @SinceVersion(ClusterVersion.RELEASE_1_2) boolean resumesAtArchiveEnd) {}
+      @SinceVersion(ClusterVersion.RELEASE_1_2) boolean resumesAtArchiveEnd) {
+    /** Returns the offsets whose requests can be appended again. */
+    public List<OffsetRange> listRangesWithLostIds() {
+      return gapEndOffset > 0 && !ranges.isEmpty()
+          ? ranges
+          : OffsetRanges.createRanges(resumePosition.offset(), gapEndOffset);
+    }
+  }
 }

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param comparedHolders while its copy has no source: the holders that have reported their ranges
  * @param heaviestSenders from a head: its heavy and its throttled senders
  * @param archiveEnd from a reference: the result of the {@link ArchiveSearch} in {@code epoch}
+ * @param unreadableIdRanges from a first member: the first trimmed offsets whose highest request ids
+ *     are only in bad objects of the archive. It gives them up only after a loss names them.
  */
 public record ReplicaReport(
     int logId,
@@ -52,7 +54,8 @@ public record ReplicaReport(
     boolean hasSuspectFiles,
     List<NodeIdentity> comparedHolders,
     @SinceVersion(ClusterVersion.RELEASE_1_2) List<SenderRate> heaviestSenders,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable ArchiveEnd archiveEnd) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable ArchiveEnd archiveEnd,
+    @SinceVersion(ClusterVersion.RELEASE_1_2) List<OffsetRange> unreadableIdRanges) {
 
   /** The longest {@code missingRanges}. */
   public static final int MAX_RANGE_COUNT = 128;

@@ -28,6 +28,12 @@ public interface RequestIndex {
      * use: unavailable, malformed, or from entries that this log does not have.
      */
     void importPage(ClientPage page, Consumer<Boolean> callback);
+
+    /**
+     * Like {@link #importPage}, for a page that may also have ids of entries that this log has lost.
+     * Its exact ids are therefore undecidable instead of committed.
+     */
+    void importArchivedPage(ClientPage page, Consumer<Boolean> callback);
   }
 
   /**

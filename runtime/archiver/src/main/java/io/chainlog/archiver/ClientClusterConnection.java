@@ -1,5 +1,6 @@
 package io.chainlog.archiver;
 
+import io.chainlog.protocol.Response;
 import io.chainlog.archive.upload.ClusterConnection;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
@@ -36,6 +37,12 @@ final class ClientClusterConnection implements ClusterConnection {
   @Override
   public CompletableFuture<Long> getLatestOffset(LogName log) {
     return client.getLatestOffset(log);
+  }
+
+  @Override
+  public CompletableFuture<Response.RequestIdPage> listRequestIds(
+      LogName log, long endOffset, boolean exact, byte[] resumeKey) {
+    return client.listRequestIds(log, endOffset, exact, resumeKey);
   }
 
   @Override

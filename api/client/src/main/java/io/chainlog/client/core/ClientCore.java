@@ -208,6 +208,15 @@ public final class ClientCore implements LogSource {
     return queryValue(log, (id, logId) -> new Request.GetHighestRequestId(id, logId, clientId));
   }
 
+  public CompletableFuture<Response.RequestIdPage> listRequestIds(
+      LogName log, long endOffset, boolean exact, byte[] resumeKey) {
+    return queryLog(
+        log,
+        CachedRoute::targetAnyMember,
+        (id, logId) -> new Request.ListRequestIds(id, logId, endOffset, exact, resumeKey),
+        Response.RequestIdPage.class);
+  }
+
   public CompletableFuture<Integer> getLogCount(String topic) {
     return routes.resolveTopic(topic).thenApply(List::size);
   }

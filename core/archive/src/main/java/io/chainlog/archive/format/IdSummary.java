@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  *     were too many
  */
 public record IdSummary(ArchivedIds exact, @Nullable ArchivedIds highest) {
-  private static final int MAX_STORED_BYTES = 64 << 20;
-  private static final int COMPRESSION_LEVEL = 1;
-
   public static String formatDirectory(LogLocation log, long historyId) {
     return log.formatDirectory(historyId) + "ids/";
   }
@@ -41,35 +38,13 @@ public record IdSummary(ArchivedIds exact, @Nullable ArchivedIds highest) {
     var output = new FieldWriter();
     output.putList(
         Stream.of(exact, highest).filter(Objects::nonNull).toList(), ids -> encodeIds(ids, output));
-    byte[] frame = Zstd.compress(output.takeBytes(), COMPRESSION_LEVEL);
-    store.createObject(key, List.of(frame, computeDigest(key, frame, frame.length)));
-    store.syncObject(key);
+    SealedObjects.storeContent(store, key, output.takeBytes());
   }
 
   public static IdSummary readSummary(ObjectStore store, String key) {
-    byte[] bytes = store.readSuffix(key, MAX_STORED_BYTES);
-    if (bytes == null) {
-      throw ArchiveIntegrityException.createMissing(store.formatUrl(key), "it has request ids");
-    }
-    int frameBytes = bytes.length - Digests.BYTE_COUNT;
-    if (frameBytes < 0
-        || !Arrays.equals(
-            computeDigest(key, bytes, frameBytes),
-            Arrays.copyOfRange(bytes, frameBytes, bytes.length))) {
-      throw ArchiveIntegrityException.createDamaged(
-          store.formatUrl(key), "it does not end with its digest");
-    }
-    byte[] frame = Arrays.copyOf(bytes, frameBytes);
-    ByteBuffer input =
-        ByteBuffer.wrap(Zstd.decompress(frame, Math.toIntExact(Zstd.getFrameContentSize(frame))));
+    ByteBuffer input = SealedObjects.readContent(store, key);
     boolean hasHighest = input.getInt() > 1;
     return new IdSummary(decodeIds(input, true), hasHighest ? decodeIds(input, false) : null);
-  }
-
-  /** It covers the key, so that a summary of another log or offset does not pass. */
-  private static byte[] computeDigest(String key, byte[] frame, int frameBytes) {
-    byte[] content = (key + Digests.computeDigest(frame, 0, frameBytes)).getBytes(UTF_8);
-    return HexFormat.of().parseHex(Digests.computeDigest(content, 0, content.length));
   }
 
   private static void encodeIds(ArchivedIds ids, FieldWriter output) {

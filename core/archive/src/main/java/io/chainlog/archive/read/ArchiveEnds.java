@@ -68,6 +68,13 @@ public final class ArchiveEnds {
         LOGGER.warn("log {} cannot resume from a history: {}", location, e.getMessage());
       }
     }
+    if (end == null
+        && selected != null
+        && selected.getHistory().startOffset() == query.search().minOffset()) {
+      // A restore that has no entry of the log, but the request ids from before its archive.
+      long offset = query.search().minOffset();
+      end = new ArchiveEnd(historyId, new LogPosition(0, offset), offset, List.of());
+    }
     boolean isLater = end != null && isAfterReplica(end.position(), query);
     long endOffset = isLater ? requireNonNull(end).position().offset() : query.endOffset();
     if (endOffset < query.search().minOffset()) {

@@ -118,7 +118,10 @@ public final class ArchivedRequestIds {
       } catch (ArchiveIntegrityException e) {
         LOGGER.warn("log {} lacks request ids: {}", log.getLocation(), e.getMessage());
         part = new OffsetRange(Math.max(range.fromOffset(), findDamageStart(offset)), offset);
-        corruptRanges = OffsetRanges.mergeRanges(corruptRanges, List.of(part));
+        corruptRanges =
+            OffsetRanges.mergeRanges(
+                corruptRanges,
+                OffsetRanges.subtractRanges(List.of(part), log.getHistory().lostRanges()));
         successor = null;
       }
       offset = part.fromOffset();

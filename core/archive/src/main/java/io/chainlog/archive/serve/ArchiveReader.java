@@ -1,5 +1,10 @@
 package io.chainlog.archive.serve;
 
+import java.nio.ByteBuffer;
+import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.archive.read.EarlierIds;
+import io.chainlog.archive.format.EarlierIdPage;
+import io.chainlog.cluster.ClientPage;
 import io.chainlog.archive.format.ArchiveObject;
 import io.chainlog.archive.format.EntryBlock;
 import io.chainlog.archive.format.ExpiryMarkers;
@@ -53,6 +58,8 @@ public final class ArchiveReader implements ArchiveSource {
 
   private record IdRead(ArchiveReference log, OffsetRange range, boolean exact) {}
 
+  private record PageRead(ArchiveReference log, boolean exact, ByteBuffer resumeKey) {}
+
   private record EndSearch(ArchiveReference log, EndQuery query) {}
 
   private record Search(ArchiveReference log, OffsetRange range, @Nullable TimeSearchKey time) {}
@@ -63,6 +70,7 @@ public final class ArchiveReader implements ArchiveSource {
   private final ResultCache<Search, List<LogPosition>> epochSearches;
   private final ResultCache<EndSearch, ArchiveEnd> endSearches;
   private final ResultCache<IdRead, ArchivedIds> idReads;
+  private final ResultCache<PageRead, ClientPage> pageReads;
   private final RequestSearch requestSearch;
   private final long maxPrefetchBytes;
 
@@ -81,6 +89,9 @@ public final class ArchiveReader implements ArchiveSource {
         ResultCache.createSearchCache(
             executor, scheduler, MAX_RUNNING_SEARCH_COUNT, MAX_SEARCH_RESULT_COUNT);
     idReads =
+        ResultCache.createSearchCache(
+            executor, scheduler, MAX_RUNNING_SEARCH_COUNT, 2 * MAX_RUNNING_SEARCH_COUNT);
+    pageReads =
         ResultCache.createSearchCache(
             executor, scheduler, MAX_RUNNING_SEARCH_COUNT, 2 * MAX_RUNNING_SEARCH_COUNT);
     requestSearch = new RequestSearch(executor, scheduler, this::findLogOpener);
@@ -175,18 +186,44 @@ public final class ArchiveReader implements ArchiveSource {
       OffsetRange range,
       boolean exact,
       Consumer<ArchiveResult<ArchivedIds>> callback) {
-    var key = new IdRead(log, range, exact);
-    idReads.requestResult(
-        new ResultCache.Task<>(
-            key,
-            log.url(),
-            1,
-            findLogOpener(log)
-                .andThen(archive -> ArchivedRequestIds.readIds(archive, range, exact))),
+    readOnce(
+        idReads,
+        new IdRead(log, range, exact),
+        log,
+        archive -> ArchivedRequestIds.readIds(archive, range, exact),
+        callback);
+  }
+
+  @Override
+  public void readEarlierIds(
+      ArchiveReference log, boolean exact, byte[] resumeKey, Consumer<ArchiveResult<ClientPage>> callback) {
+    readOnce(
+        pageReads,
+        new PageRead(log, exact, ByteBuffer.wrap(resumeKey)),
+        log,
+        archive -> {
+          EarlierIdPage page = EarlierIds.readPage(archive, exact, resumeKey);
+          return new ClientPage(
+              OffsetRanges.createRanges(0, archive.getHistory().startOffset()),
+              LogPosition.ZERO,
+              page.rows(),
+              page.resumeKey());
+        },
+        callback);
+  }
+
+  /** Does not keep the result, which has megabytes and only one reader. */
+  private <K, V> void readOnce(
+      ResultCache<K, V> cache,
+      K key,
+      ArchiveReference log,
+      Function<ArchivedLog, V> reader,
+      Consumer<ArchiveResult<V>> callback) {
+    cache.requestResult(
+        new ResultCache.Task<>(key, log.url(), 1, findLogOpener(log).andThen(reader)),
         result -> {
-          // A result has megabytes, and only one reader.
           if (result instanceof ArchiveResult.Success) {
-            idReads.removeResult(key);
+            cache.removeResult(key);
           }
           callback.accept(result);
         });

@@ -1,5 +1,6 @@
 package io.chainlog.archive.upload;
 
+import io.chainlog.protocol.Response;
 import io.chainlog.client.LogName;
 import io.chainlog.client.ReadResult;
 import io.chainlog.client.Subscription;
@@ -13,6 +14,9 @@ public interface ClusterConnection {
   CompletableFuture<ReadResult> readEntries(LogName log, long fromOffset, int maxEntries);
 
   CompletableFuture<Long> getLatestOffset(LogName log);
+
+  CompletableFuture<Response.RequestIdPage> listRequestIds(
+      LogName log, long endOffset, boolean exact, byte[] resumeKey);
 
   Subscription subscribeToLog(LogName log, long fromOffset, SubscriptionListener listener);
 

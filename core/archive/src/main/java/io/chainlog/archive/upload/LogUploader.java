@@ -1,5 +1,8 @@
 package io.chainlog.archive.upload;
 
+import io.chainlog.protocol.Response;
+import io.chainlog.archive.read.EarlierIds;
+import io.chainlog.archive.format.EarlierIdPage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -36,6 +39,7 @@ import org.slf4j.LoggerFactory;
  *   <li>An offset is reported only once every object below it has been read back, whoever wrote it.
  *   <li>The controllers confirm the history between the read of entries and their upload, so a
  *       history's objects hold no entries of a later one.
+ *   <li>A history is stored after the request ids from before its start, so it implies them.
  * </ul>
  */
 public final class LogUploader {
@@ -166,11 +170,33 @@ public final class LogUploader {
     if (history == null) {
       checkConditionalWrites();
       history = new HistoryPlanner(cluster, store, job).planHistory();
+      var planned = new ArchivedLog(store, location, history);
+      EarlierIds.visitPages(
+          planned, job.topic().getFirstOffset(), (exact, resumeKey) -> archivePage(planned, exact, resumeKey));
       confirmHistory();
       history = history.storeHistory(store, location);
     }
     store.syncObject(StoredHistory.formatKey(location, status.historyId()));
     return new ArchivedLog(store, location, history);
+  }
+
+  /** Returns the verified page, which another archiver or an ancestor may have stored. */
+  private EarlierIdPage archivePage(ArchivedLog archive, boolean exact, byte[] resumeKey) {
+    String key = EarlierIdPage.formatKey(job.getLocation(), status.historyId(), exact, resumeKey);
+    try {
+      EarlierIdPage page = EarlierIds.readPage(archive, exact, resumeKey);
+      store.syncObject(key);
+      return page;
+    } catch (ArchiveIntegrityException _) {
+      var log = new LogName(job.topic().name(), status.log());
+      Response.RequestIdPage page =
+          cluster.awaitResult(
+              cluster.listRequestIds(log, archive.getHistory().startOffset(), exact, resumeKey),
+              "the client index of log " + log);
+      confirmHistory();
+      new EarlierIdPage(page.rows(), page.resumeKey()).storePage(store, key);
+      return EarlierIdPage.readPage(store, key);
+    }
   }
 
   /** In a store that ignores the condition, a paused archiver would replace a verified object. */

@@ -78,7 +78,7 @@ public final class ArchiveRecovery {
         editor
             .setDataLosses(listLosses(view, search, end, lossEpoch, clusterTimeMs))
             .addAcceptedLosses(end.lostRanges())
-            .raiseTrimOffset(isRestored ? endOffset - 1 : end.trimOffset())
+            .raiseTrimOffset(Math.max(end.trimOffset(), isRestored ? endOffset - 1 : 0))
             .setArchive(progress)
             .setArchiveSearch(
                 new ArchiveSearch(search.lossEpoch(), search.hiddenRanges(), endOffset))

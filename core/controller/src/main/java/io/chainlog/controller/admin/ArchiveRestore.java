@@ -1,5 +1,7 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.protocol.TopicNames;
+import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.ArchiveSettings;
 import io.chainlog.cluster.OffsetRanges;
@@ -127,7 +129,8 @@ final class ArchiveRestore {
   }
 
   private void restoreTopic(RestoredTopic restored, long baseEpoch, long resumeOffset) {
-    List<RestoredTopic.RestoredLog> logs = restored.logs();
+    List<RestoredTopic.RestoredLog> logs =
+        restored.logs().stream().map(log -> keepEarlierIds(restored.topic(), log)).toList();
     var archive =
         new ArchiveSettings(
             ArchiveOperations.parseUrl(restored.url()),
@@ -161,9 +164,24 @@ final class ArchiveRestore {
     if (logs.stream().anyMatch(log -> log.startOffset() > topic.getFirstOffset())
         && gapEndOffset > 0) {
       effects.add(
-          "Topic %s was trimmed before its archive began. A retry of such an entry is refused if the archive has a later request of its client, and otherwise appended again."
+          "Topic %s was trimmed before its archive began. A retry of such an entry gets REQUEST_UNDECIDABLE."
               .formatted(topic.name()));
     }
+  }
+
+  /** A log without archived entries ends at its history's start, so that it reads those ids. */
+  private static RestoredTopic.RestoredLog keepEarlierIds(
+      TopicDescriptor topic, RestoredTopic.RestoredLog log) {
+    return log.end().offset() > 0
+            || log.startOffset() <= topic.getFirstOffset()
+            || topic.name().equals(TopicNames.CHECKPOINTS)
+        ? log
+        : new RestoredTopic.RestoredLog(
+            log.historyId(),
+            log.startOffset(),
+            log.expiredOffset(),
+            new LogPosition(0, log.startOffset()),
+            log.lastEpoch());
   }
 
   private static LogRecord fenceLog(
@@ -186,14 +204,9 @@ final class ArchiveRestore {
                     "",
                     false));
     if (endOffset > 0) {
-      editor
-          .setArchiveSearch(
-              new ArchiveSearch(
-                  lossEpoch, OffsetRanges.createRanges(endOffset, Long.MAX_VALUE), endOffset))
-          .acceptLostRanges(
-              List.of(),
-              OffsetRanges.createRanges(topic.getFirstOffset(), restored.startOffset()),
-              0);
+      editor.setArchiveSearch(
+          new ArchiveSearch(
+              lossEpoch, OffsetRanges.createRanges(endOffset, Long.MAX_VALUE), endOffset));
     }
     return editor.buildLog();
   }

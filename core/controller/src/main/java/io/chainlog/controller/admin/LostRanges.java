@@ -13,7 +13,7 @@ import java.util.List;
 /**
  * What a head or reference lacks and no live holder can supply.
  *
- * @param ranges committed, untrimmed offsets without an intact copy
+ * @param ranges committed offsets without an intact copy, untrimmed or else without request ids
  * @param idRanges offsets of trimmed or earlier lost entries whose request ids no live holder has
  */
 record LostRanges(List<OffsetRange> ranges, List<OffsetRange> idRanges) {
@@ -69,7 +69,9 @@ record LostRanges(List<OffsetRange> ranges, List<OffsetRange> idRanges) {
       // The replica reports no source only after it has tried the archive too.
       List<OffsetRange> archivedRanges = ArchiveRules.listArchivedRanges(view.topic(), view.log());
       ranges = OffsetRanges.subtractRanges(ranges, archivedRanges);
-      idRanges = OffsetRanges.subtractRanges(idRanges, archivedRanges);
+      idRanges =
+          OffsetRanges.subtractRanges(
+              idRanges, ArchiveRules.listRangesWithArchivedIds(view.topic(), view.log()));
     }
     // While it can still copy, the missing ranges alone may be why its request ids are incomplete.
     if (ranges.isEmpty() && !own.missingRanges().isEmpty() && !hasAskedHolders) {
@@ -81,10 +83,24 @@ record LostRanges(List<OffsetRange> ranges, List<OffsetRange> idRanges) {
             ranges,
             OffsetRanges.mergeRanges(
                 view.listGapRanges(), OffsetRanges.createRanges(0, view.getChain().trimOffset())));
+    List<OffsetRange> unreadableRanges =
+        hasAskedHolders
+            ? OffsetRanges.intersectRanges(idRanges, own.unreadableIdRanges())
+            : List.of();
+    // Their requests can be appended again, so a repaired object must not return these entries.
+    List<OffsetRange> unexpiredRanges =
+        view.topic().archive().isEnabled()
+            ? OffsetRanges.createRanges(
+                view.topic().archive().getEntryStartOffset(view.log().index()), Long.MAX_VALUE)
+            : List.of();
     return new LostRanges(
-        OffsetRanges.subtractRanges(ranges, trimmedRanges),
-        OffsetRanges.subtractRanges(
-            OffsetRanges.mergeRanges(idRanges, trimmedRanges), acceptedRanges));
+        OffsetRanges.mergeRanges(
+            OffsetRanges.subtractRanges(ranges, trimmedRanges),
+            OffsetRanges.intersectRanges(unreadableRanges, unexpiredRanges)),
+        OffsetRanges.mergeRanges(
+            OffsetRanges.subtractRanges(
+                OffsetRanges.mergeRanges(idRanges, trimmedRanges), acceptedRanges),
+            unreadableRanges));
   }
 
   boolean isEmpty() {

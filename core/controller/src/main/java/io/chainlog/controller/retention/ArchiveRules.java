@@ -53,6 +53,13 @@ public final class ArchiveRules {
         : List.of();
   }
 
+  /** Like {@link #listArchivedRanges}, with the offsets from before the archive began. */
+  public static List<OffsetRange> listRangesWithArchivedIds(TopicDescriptor topic, LogRecord log) {
+    return topic.archive().isEnabled()
+        ? OffsetRanges.createRanges(0, ArchiveProgress.findProgress(topic, log).archivedOffset())
+        : List.of();
+  }
+
   /**
    * Returns the parts of {@code ranges} that were given up, or trimmed before the present archive
    * was set. No node can recover their request ids, but the objects of an earlier one may hold

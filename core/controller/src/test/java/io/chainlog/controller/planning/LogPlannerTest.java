@@ -350,7 +350,7 @@ class LogPlannerTest {
             false,
             List.of(),
             List.of(),
-            null);
+            null, List.of());
     var poll =
         new Poll(
             1,

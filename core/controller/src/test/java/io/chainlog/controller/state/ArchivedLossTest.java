@@ -69,6 +69,6 @@ class ArchivedLossTest {
         false,
         List.of(),
         List.of(),
-        null);
+        null, List.of());
   }
 }

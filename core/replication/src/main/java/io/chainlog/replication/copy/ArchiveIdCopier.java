@@ -1,5 +1,9 @@
 package io.chainlog.replication.copy;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.chainlog.storage.RequestIndex.ClientImport;
+import io.chainlog.cluster.ClientPage;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.cluster.ChainConfiguration;
@@ -16,8 +20,12 @@ import org.jspecify.annotations.Nullable;
  * Imports from the archive the request ids of trimmed entries that no holder supplies. Only the
  * first member does, and the others copy them from it. The highest ids come first, because a head
  * needs no others for new appends. The exact ones follow from the newest, which are retried most.
+ *
+ * <p>Invariant: the replica gives up the highest ids of unexpired offsets only after an accepted loss
+ * names exactly these. Otherwise a reader could get a request from a repaired object, and its retry.
  */
 final class ArchiveIdCopier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveIdCopier.class);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** An operator may restore an object. */
@@ -32,6 +40,9 @@ final class ArchiveIdCopier {
 
   /** The same from all passes. */
   private List<OffsetRange> failedRanges = List.of();
+
+  /** The import of the ids from before the archive began. */
+  private @Nullable ClientImport earlierImport;
 
   private boolean isBusy;
   private long nextStepNanos;
@@ -56,20 +67,27 @@ final class ArchiveIdCopier {
 
   /** Returns whether the archive may still supply ids that the replica lacks. */
   boolean hasUntriedRanges() {
-    return !OffsetRanges.subtractRanges(
-            selectNeededRanges(log.listRangesWithoutIds()), failedRanges)
-        .isEmpty();
+    return !OffsetRanges.subtractRanges(listNeededRanges(), failedRanges).isEmpty();
   }
 
-  /** Returns whether the archive may still supply a client's highest id, now or after the trim. */
+  /** Returns whether the replica must not give up highest ids, now or after the trim. */
   boolean awaitsHighestIds() {
-    return !OffsetRanges.subtractRanges(
-            selectArchivedRanges(log.listRangesWithoutHighestIds()), failedRanges)
-        .isEmpty();
+    return !OffsetRanges.subtractRanges(listRangesWithoutHighestIds(), failedRanges).isEmpty()
+        || !listUnreadableRanges().isEmpty();
+  }
+
+  /** Returns the offsets whose highest ids wait for a repair of the archive or an accepted loss. */
+  List<OffsetRange> listUnreadableRanges() {
+    if (configuration == null || failedRanges.isEmpty()) {
+      return List.of();
+    }
+    return OffsetRanges.intersectRanges(
+        OffsetRanges.intersectRanges(failedRanges, log.listRangesWithoutHighestIds()),
+        listRequiredRanges());
   }
 
   boolean needsIds() {
-    return !selectNeededRanges(log.listRangesWithoutIds()).isEmpty();
+    return !listNeededRanges().isEmpty();
   }
 
   void handleTick() {
@@ -80,25 +98,63 @@ final class ArchiveIdCopier {
         || services.requestIds().isSearching()) {
       return;
     }
-    boolean exact = listPendingRanges(log.listRangesWithoutHighestIds()).isEmpty();
-    List<OffsetRange> ranges =
-        listPendingRanges(exact ? log.listRangesWithoutIds() : log.listRangesWithoutHighestIds());
-    if (!ranges.isEmpty()) {
+    List<OffsetRange> ranges = selectPendingRanges(listRangesWithoutHighestIds());
+    boolean exact = ranges.isEmpty();
+    if (exact) {
+      ranges = selectPendingRanges(selectArchivedRanges(log.listRangesWithoutIds()));
+    }
+    List<OffsetRange> laterRanges =
+        OffsetRanges.subtractRanges(ranges, services.archive().listEarlierRanges());
+    if (!laterRanges.isEmpty()) {
       isBusy = true;
-      OffsetRange range = ranges.getLast();
+      OffsetRange range = laterRanges.getLast();
       services.archive().readRequestIds(range, exact, result -> handleIds(range, result));
+    } else if (!ranges.isEmpty()) {
+      readEarlierIds(ranges, exact);
     } else if (nowNanos - nextPassNanos >= 0) {
       passedRanges = List.of();
     }
   }
 
-  private List<OffsetRange> listPendingRanges(List<OffsetRange> uncoveredRanges) {
-    return OffsetRanges.subtractRanges(selectNeededRanges(uncoveredRanges), passedRanges);
+  private List<OffsetRange> listNeededRanges() {
+    return selectTrimmedRanges(
+        OffsetRanges.mergeRanges(
+            selectArchivedRanges(log.listRangesWithoutIds()), listRangesWithoutHighestIds()));
   }
 
-  private List<OffsetRange> selectNeededRanges(List<OffsetRange> uncoveredRanges) {
-    return OffsetRanges.intersectRanges(
-        selectArchivedRanges(uncoveredRanges), OffsetRanges.createRanges(0, log.getStartOffset()));
+  private List<OffsetRange> listRangesWithoutHighestIds() {
+    List<OffsetRange> ranges = log.listRangesWithoutHighestIds();
+    if (configuration == null || ranges.isEmpty()) {
+      return List.of();
+    }
+    return OffsetRanges.mergeRanges(
+        selectArchivedRanges(ranges), OffsetRanges.intersectRanges(ranges, listRequiredRanges()));
+  }
+
+  /** Returns the offsets whose highest ids are read even if the order is to give up their ids. */
+  private List<OffsetRange> listRequiredRanges() {
+    List<OffsetRange> lostRanges =
+        OffsetRanges.mergeRanges(
+            services.bounds().listAcceptedLosses(), services.bounds().listRangesWithLostIds());
+    return selectRemovedRanges(
+        OffsetRanges.subtractRanges(
+            OffsetRanges.mergeRanges(
+                services.archive().listEarlierRanges(), services.archive().listArchiveRanges()),
+            lostRanges));
+  }
+
+  private List<OffsetRange> selectPendingRanges(List<OffsetRange> ranges) {
+    return OffsetRanges.subtractRanges(selectTrimmedRanges(ranges), passedRanges);
+  }
+
+  private List<OffsetRange> selectTrimmedRanges(List<OffsetRange> ranges) {
+    return OffsetRanges.intersectRanges(ranges, OffsetRanges.createRanges(0, log.getStartOffset()));
+  }
+
+  /** Includes the offsets of a pending trim. */
+  private List<OffsetRange> selectRemovedRanges(List<OffsetRange> ranges) {
+    long endOffset = Math.max(log.getStartOffset(), requireNonNull(configuration).trimOffset());
+    return OffsetRanges.intersectRanges(ranges, OffsetRanges.createRanges(0, endOffset));
   }
 
   private List<OffsetRange> selectArchivedRanges(List<OffsetRange> ranges) {
@@ -106,11 +162,48 @@ final class ArchiveIdCopier {
       return List.of();
     }
     return OffsetRanges.subtractRanges(
-        OffsetRanges.intersectRanges(
-            OffsetRanges.intersectRanges(ranges, services.archive().listIdRanges()),
-            OffsetRanges.createRanges(
-                0, Math.max(log.getStartOffset(), configuration.trimOffset()))),
+        selectRemovedRanges(
+            OffsetRanges.intersectRanges(ranges, services.archive().listIdRanges())),
         configuration.repairs().lostRanges());
+  }
+
+  /** The archive takes the place of a holder, with one page in each step. */
+  private void readEarlierIds(List<OffsetRange> ranges, boolean exact) {
+    if (earlierImport == null
+        || !earlierImport.isUseful()
+        || requireNonNull(earlierImport.getNextRequest()).exact() != exact) {
+      earlierImport = log.startClientImport(exact);
+    }
+    ClientImport current = earlierImport;
+    // No position ties the pages to this log, so only a history that the table names counts.
+    if (current == null || requireNonNull(configuration).repairs().archiveHistoryId() == 0) {
+      passRanges(ranges);
+      return;
+    }
+    isBusy = true;
+    services
+        .archive()
+        .readEarlierIds(
+            exact,
+            requireNonNull(current.getNextRequest()).resumeKey(),
+            result -> handlePage(current, ranges, result));
+  }
+
+  private void handlePage(
+      ClientImport current, List<OffsetRange> ranges, ArchiveResult<ClientPage> result) {
+    switch (result) {
+      case ArchiveResult.Success<ClientPage>(ClientPage page) when configuration != null -> {
+        // The history may be from an earlier period in which the topic had this archive.
+        passRanges(OffsetRanges.subtractRanges(ranges, page.ranges()));
+        current.importArchivedPage(page, this::finishStep);
+      }
+      case ArchiveResult.Failure<ClientPage> failure when failure.isCorrupt() -> {
+        LOGGER.warn("logId={} lacks request ids: {}", log.getLogId(), failure.message());
+        passRanges(ranges);
+        finishStep(false);
+      }
+      default -> finishStep(false);
+    }
   }
 
   private void handleIds(OffsetRange range, ArchiveResult<ArchivedIds> result) {

@@ -1,5 +1,6 @@
 package io.chainlog.replication.copy;
 
+import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.CopyProgress;
@@ -91,6 +92,13 @@ public final class RangeCopier {
 
   public @Nullable ArchiveEnd getArchiveEnd() {
     return configuration == null ? null : archiveEndFinder.getResult(configuration);
+  }
+
+  /** See {@link ReplicaReport#unreadableIdRanges}. */
+  public List<OffsetRange> listUnreadableIdRanges() {
+    return archiveIdCopier.listUnreadableRanges().stream()
+        .limit(ReplicaReport.MAX_RANGE_COUNT)
+        .toList();
   }
 
   public ReadThroughLog getReadThroughLog() {

@@ -394,7 +394,8 @@ final class Replica {
         appends == null || node.getTable().getClusterVersion() < ClusterVersion.RELEASE_1_2
             ? List.of()
             : appends.getHeaviestSenders(),
-        copier.getArchiveEnd());
+        copier.getArchiveEnd(),
+        copier.listUnreadableIdRanges());
   }
 
   /** The head's retention counts only its own entries, and it may have no space for older ones. */

@@ -40,6 +40,7 @@ final class ReadQueries {
   private final ReadBarrier barrier;
   private final ReadRefusals refusals;
   private final ArchiveQueries archiveQueries;
+  private final RequestIdQueries requestIdQueries;
   private int diskQueryCount;
 
   ReadQueries(ReadServices services, ReadBarrier barrier, ReadRefusals refusals) {
@@ -49,6 +50,7 @@ final class ReadQueries {
     this.barrier = barrier;
     this.refusals = refusals;
     this.archiveQueries = new ArchiveQueries(services, refusals);
+    this.requestIdQueries = new RequestIdQueries(services, refusals);
   }
 
   void handleQuery(ClientConnection connection, Request.LogRequest request) {
@@ -84,6 +86,7 @@ final class ReadQueries {
       case Request.Read read -> readEntries(connection, read, log.getCommitOffset());
       case Request.GetOffsetRange _ -> connection.sendResponse(bounds.describeRange(correlationId));
       case Request.GetHighestRequestId query -> findHighestRequestId(connection, query);
+      case Request.ListRequestIds query -> requestIdQueries.answerQuery(connection, query);
       case Request.FindRequest query -> findRequest(connection, query);
       case Request.FindSizeBoundary query -> findSizeBoundary(connection, query);
       case Request.FindTimestamp query -> findTimestamp(connection, query);

@@ -1,5 +1,6 @@
 package io.chainlog.cluster.archive;
 
+import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
@@ -66,4 +67,11 @@ public interface ArchiveSource {
       OffsetRange range,
       boolean exact,
       Consumer<ArchiveResult<ArchivedIds>> callback);
+
+  /**
+   * Reads a page of the request ids from before the archive began. Its range ends at the
+   * start of the history, and its end position is {@code ZERO}.
+   */
+  void readEarlierIds(
+      ArchiveReference log, boolean exact, byte[] resumeKey, Consumer<ArchiveResult<ClientPage>> callback);
 }

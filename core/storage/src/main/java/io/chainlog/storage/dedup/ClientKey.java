@@ -20,7 +20,7 @@ final class ClientKey implements Comparable<ClientKey> {
     IMPORTED_HIGHEST(0, 1),
     /** The committed ids. */
     EXACT(1, 2),
-    /** Up to the highest id that a removed entry whose id is unknown may have had. */
+    /** The ids that a removed entry whose id is unknown may have had. */
     UNDECIDABLE(1, 3),
     /** The replica's log id, for a rebuild: without a checkpoint, nothing else maps an index id. */
     LOG_ID(2, 4);

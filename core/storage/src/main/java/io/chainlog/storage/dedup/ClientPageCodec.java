@@ -1,5 +1,7 @@
 package io.chainlog.storage.dedup;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.storage.dedup.ClientKey.Kind;
 import io.chainlog.storage.format.StoreFile;
@@ -73,13 +75,7 @@ public final class ClientPageCodec {
     return new ClientRunWriter(
         file,
         () -> {
-          ByteBuffer input = ByteBuffer.wrap(rows);
-          var ranges =
-              new IdRowDecoder(
-                  () ->
-                      input.hasRemaining()
-                          ? new TreeRow(readField(input), readField(input))
-                          : null);
+          IdRowDecoder ranges = decodeRows(rows);
           return () -> {
             IdRange range = ranges.readRange();
             if (range == null) {
@@ -89,6 +85,27 @@ public final class ClientPageCodec {
             return range.deriveRange(indexId, isUndecidable ? Kind.UNDECIDABLE : kind);
           };
         });
+  }
+
+  /** Like {@link #prepareImport} for exact ids, all of which become undecidable. */
+  public static ClientRunWriter prepareUndecidableImport(StoreFile file, int indexId, byte[] rows) {
+    return new ClientRunWriter(
+        file,
+        () -> {
+          IdRowDecoder decoder = decodeRows(rows);
+          var ranges = new ArrayList<IdRange>();
+          for (IdRange range; (range = decoder.readRange()) != null; ) {
+            ranges.add(range.deriveRange(indexId, Kind.UNDECIDABLE));
+          }
+          Collections.sort(ranges);
+          return IdRange.openSource(ranges);
+        });
+  }
+
+  private static IdRowDecoder decodeRows(byte[] rows) throws IOException {
+    ByteBuffer input = ByteBuffer.wrap(rows);
+    return new IdRowDecoder(
+        () -> input.hasRemaining() ? new TreeRow(readField(input), readField(input)) : null);
   }
 
   private static IdRange.Source openRangesAfter(ClientRunReader reader, ClientKey key, long sentId)

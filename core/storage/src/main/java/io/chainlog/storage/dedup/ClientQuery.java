@@ -82,8 +82,10 @@ public final class ClientQuery {
     }
     for (ClientQuery query : sortedQueries) {
       if (query.requestId <= query.highestId) {
-        query.readExactIds(reader);
-        query.readUndecidableIds(reader);
+        query.committed |= query.searchIds(reader, query.exactKey);
+        query.undecidable =
+            query.searchIds(
+                reader, query.exactKey.deriveKey(query.clients.indexId, Kind.UNDECIDABLE));
       }
     }
   }
@@ -118,21 +120,17 @@ public final class ClientQuery {
     }
   }
 
-  private void readExactIds(ClientRunReader reader) throws IOException {
-    reader.seekRange(exactKey, requestId);
-    for (IdRange range; (range = reader.readRange()) != null && range.key().equals(exactKey); ) {
-      committed |= range.firstId() <= requestId;
+  /** Returns whether the set {@code key} has the request, and lowers {@code lastFreeId} for it. */
+  private boolean searchIds(ClientRunReader reader, ClientKey key) throws IOException {
+    boolean isFound = false;
+    reader.seekRange(key, requestId);
+    for (IdRange range; (range = reader.readRange()) != null && range.key().equals(key); ) {
+      isFound |= range.firstId() <= requestId;
       if (range.lastId() > requestId) {
-        lastFreeId = Math.max(requestId, range.firstId() - 1);
-        return;
+        lastFreeId = Math.clamp(range.firstId() - 1, requestId, lastFreeId);
+        break;
       }
     }
-  }
-
-  private void readUndecidableIds(ClientRunReader reader) throws IOException {
-    ClientKey key = exactKey.deriveKey(clients.indexId, Kind.UNDECIDABLE);
-    reader.seekRange(key, requestId);
-    IdRange range = reader.readRange();
-    undecidable = range != null && range.key().equals(key);
+    return isFound;
   }
 }

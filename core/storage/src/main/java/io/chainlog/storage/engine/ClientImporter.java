@@ -206,6 +206,15 @@ final class ClientImporter {
 
     @Override
     public void importPage(ClientPage page, Consumer<Boolean> callback) {
+      storePage(page, /* isArchived= */ false, callback);
+    }
+
+    @Override
+    public void importArchivedPage(ClientPage page, Consumer<Boolean> callback) {
+      storePage(page, /* isArchived= */ true, callback);
+    }
+
+    private void storePage(ClientPage page, boolean isArchived, Consumer<Boolean> callback) {
       boolean exact = firstRequest.exact();
       List<OffsetRange> ranges =
           OffsetRanges.intersectRanges(Objects.requireNonNull(nextRequest).ranges(), page.ranges());
@@ -214,11 +223,12 @@ final class ClientImporter {
         log.deferTask(() -> callback.accept(false));
         return;
       }
-      var writer =
-          ClientPageCodec.prepareImport(allocateFile(), clients.indexId, exact, page.rows())
-              .withLogIds(Map.of(clients.indexId, state.logId));
+      ClientRunWriter writer =
+          exact && isArchived
+              ? ClientPageCodec.prepareUndecidableImport(allocateFile(), clients.indexId, page.rows())
+              : ClientPageCodec.prepareImport(allocateFile(), clients.indexId, exact, page.rows());
       writeImport(
-          writer,
+          writer.withLogIds(Map.of(clients.indexId, state.logId)),
           page.endPosition().offset(),
           () -> advanceRequest(new ClientPageRequest(exact, ranges, page.resumeKey())),
           callback);

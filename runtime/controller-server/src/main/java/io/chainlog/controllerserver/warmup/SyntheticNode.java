@@ -133,7 +133,7 @@ public final class SyntheticNode {
         false,
         List.of(),
         List.of(),
-        null);
+        null, List.of());
   }
 
   private List<Suspicion> listSuspicions() {

@@ -106,7 +106,10 @@ public final class ArchiveWorkload implements AutoCloseable {
       logs.add(
           RestorePlanner.planLog(
               HistorySelector.selectHistory(store, location, Set.of()), untilMs));
-      long endOffset = logs.getLast().end().offset();
+      RestoredTopic.RestoredLog log = logs.getLast();
+      long endOffset =
+          Math.max(
+              log.end().offset(), log.startOffset() > topic.getFirstOffset() ? log.startOffset() : 0);
       ReferenceLog reference = cluster.getChecker().getLog(topic.logIds().get(index));
       CommittedEntry next = reference.findEntryAtOrAfter(endOffset);
       if (next != null
@@ -114,7 +117,7 @@ public final class ArchiveWorkload implements AutoCloseable {
           && next.batch().getTimestampMs() < untilMs) {
         throw new PromiseViolationError("P1", "the restore omits the archived " + next);
       }
-      reference.recordRestore(endOffset);
+      reference.recordRestore(log.startOffset(), endOffset);
     }
     readOnlyInvariant = new ReadOnlyArchiveIsUnchanged(store);
     archivers.forEach(SimulatedArchiver::replaceClient);

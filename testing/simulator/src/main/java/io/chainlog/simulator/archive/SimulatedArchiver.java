@@ -1,5 +1,6 @@
 package io.chainlog.simulator.archive;
 
+import io.chainlog.protocol.Response;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
@@ -116,6 +117,12 @@ final class SimulatedArchiver {
     public CompletableFuture<Long> getLatestOffset(LogName log) {
       return client.getOffsetRange(log).thenApply(LogRange::latestOffset);
     }
+
+  @Override
+  public CompletableFuture<Response.RequestIdPage> listRequestIds(
+      LogName log, long endOffset, boolean exact, byte[] resumeKey) {
+    return client.listRequestIds(log, endOffset, exact, resumeKey);
+  }
 
     @Override
     public Subscription subscribeToLog(

@@ -29,6 +29,7 @@ public final class ReferenceLog {
   private final Map<LogPosition, RecordBatch> replicatedBatches = new HashMap<>();
   private final TreeMap<Long, ChainConfiguration> configurations = new TreeMap<>();
   private final Set<RecordBatch> unrestoredBatches = new HashSet<>();
+  private final Set<RequestKey> keysWithoutArchivedEntry = new HashSet<>();
   private long commitOffset;
   private long firstOffset;
 
@@ -88,16 +89,24 @@ public final class ReferenceLog {
     entries.subList(0, findIndex(offset)).forEach(entry -> entriesByKey.remove(entry.key()));
   }
 
-  /**
-   * Records that only the archive is left, and that the log is restored up to {@code endOffset}.
-   */
-  public void recordRestore(long endOffset) {
+  /** Returns whether a restore can know the request only from the ids with which its archive began. */
+  boolean isKnownOnlyFromEarlierIds(RequestKey key) {
+    return keysWithoutArchivedEntry.contains(key);
+  }
+
+  /** Records that only an archive from {@code startOffset} is left, restored up to {@code endOffset}. */
+  public void recordRestore(long startOffset, long endOffset) {
+    if (startOffset > firstOffset) {
+      entries.stream()
+          .filter(entry -> entry.offset() < startOffset || entry.offset() >= endOffset)
+          .forEach(entry -> keysWithoutArchivedEntry.add(entry.key()));
+    }
     entries
         .subList(findIndex(endOffset), entries.size())
         .forEach(entry -> unrestoredBatches.add(entry.batch()));
     recordLostEnd(endOffset);
     trimOffset = Math.min(trimOffset, Math.max(0, endOffset - 1));
-    rebuiltTrimOffset = Math.max(0, endOffset - 1);
+    rebuiltTrimOffset = Math.max(Math.min(startOffset, endOffset), endOffset - 1);
     archiveOnlyRanges = OffsetRanges.createRanges(0, endOffset);
   }
 

@@ -89,6 +89,9 @@ final class RequestOccupiesOneOffset extends Invariant {
         != ExpiringClientIds.NO_EXPIRY) {
       return true; // Only a scenario test uses such ids, and it checks the time.
     }
+    if (log.isKnownOnlyFromEarlierIds(key)) {
+      return true;
+    }
     return (log.findEntry(key) == null || mayBeExpired(log, key))
         && !log.getLostRanges().isEmpty()
         && key.requestId() <= log.findHighestRequestId(key.clientId(), log.getCommitOffset());

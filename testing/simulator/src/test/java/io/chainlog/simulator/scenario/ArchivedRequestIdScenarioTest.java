@@ -1,5 +1,8 @@
 package io.chainlog.simulator.scenario;
 
+import io.chainlog.protocol.Response;
+import io.chainlog.protocol.Request;
+import io.chainlog.archive.format.ObjectFooter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.archive.format.IdSummary;
@@ -42,8 +45,7 @@ class ArchivedRequestIdScenarioTest extends ArchivedScenario {
     assertThat(gaps).containsExactly(new OffsetRange(0, trimOffset));
   }
 
-  @RepeatedTest(3)
-  @ExpectedFailure(bug = "repaired-archive-object", message = "archived request ids")
+  @RepeatedTest(SEED_COUNT)
   void readsARequestOnceAfterItsObjectIsRepaired() {
     // A retry of an id below the client's highest known one would be refused.
     long requestId = 1_000_000;
@@ -55,22 +57,37 @@ class ArchivedRequestIdScenarioTest extends ArchivedScenario {
     long trimOffset = getChain().trimOffset();
     MemoryObjectStore store = cluster.getBucket().getStore();
     String key = findObjectKey(offset);
+    ObjectFooter footer = findObject(offset).getFooter();
+    var lostRange = new OffsetRange(footer.getFirstOffset(), footer.getEndOffset());
     byte[] bytes = store.deleteObject(key);
     ArchivedLog history = archive.openLog(0);
     deleteDirectory(
         IdSummary.formatDirectory(history.getLocation(), history.getHistory().historyId()));
     loseTrimmedRequestIds();
-    assertThat(acceptLoss(true)).asString().contains("can be appended again");
-    assertThat(acceptLoss(false)).isInstanceOf(AdminResponse.Result.class);
+    assertThat(acceptLoss(true))
+        .asString()
+        .contains("can be appended again", "--lost-entries " + lostRange.countEntries());
+    assertThat(acceptLoss(false)).isInstanceOf(AdminResponse.Failure.class);
+    assertThat(
+            sendAdminRequest(
+                new AdminRequest.AcceptDataLoss(
+                    Operator.TOPIC, 0, Long.MAX_VALUE, lostRange.countEntries(), false)))
+        .isInstanceOf(AdminResponse.Result.class);
     log.recordLostRequestIds(trimOffset);
     assertThat(appendEntry(requestId)).isGreaterThan(trimOffset);
 
     store.createObject(key, List.of(bytes));
     waitUntil("the archive is complete", archive::isComplete);
 
-    assertThat(scanRequestIds(new ArrayList<>()))
-        .as("archived request ids")
-        .containsOnlyOnce(requestId);
+    var gaps = new ArrayList<OffsetRange>();
+    assertThat(scanRequestIds(gaps)).as("archived request ids").containsOnlyOnce(requestId);
+    assertThat(gaps).containsExactly(lostRange);
+    for (SimulatedNode node : getMembers()) {
+      assertThat(
+              waitForResponse(
+                  client.sendRequest(node, id -> new Request.Read(id, LOG_ID, offset, 1, 1))))
+          .isInstanceOf(Response.Refused.class);
+    }
   }
 
   /** Reads the present history, and adds its gaps to {@code gaps}. */

@@ -1,5 +1,6 @@
 package io.chainlog.cli.admin;
 
+import io.chainlog.archive.read.EarlierIds;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.format.StoredTopic;
 import io.chainlog.archive.read.ArchiveVerifier;
@@ -63,7 +64,7 @@ final class ArchiveVerification {
         StoredTopic topic = findTopic(store, name, topicId);
         for (int index = 0; topic != null && index < topic.logCount(); index++) {
           LogLocation location = topic.locateLog(index);
-          verifyLog(location, () -> selection.openLog(store, location), null);
+          verifyLog(location, () -> selection.openLog(store, location), topic.decodeSettings(), null);
         }
       }
     }
@@ -81,7 +82,7 @@ final class ArchiveVerification {
       for (ArchivedLogStatus log : archive.logs()) {
         var location = new LogLocation(topic.name(), topic.topicId(), log.log());
         if (log.confirmed()) {
-          verifyLog(location, () -> ArchivedLog.openHistory(store, location, log.historyId()), log);
+          verifyLog(location, () -> ArchivedLog.openHistory(store, location, log.historyId()), topic, log);
         } else {
           printProblem(
               topic.archive().readOnly()
@@ -121,13 +122,14 @@ final class ArchiveVerification {
   }
 
   private void verifyLog(
-      LogLocation location, Supplier<ArchivedLog> opener, @Nullable ArchivedLogStatus status) {
+      LogLocation location, Supplier<ArchivedLog> opener, TopicDescriptor topic, @Nullable ArchivedLogStatus status) {
     ArchiveVerifier.Report report;
     var logProblems = new LinkedHashSet<String>();
     try {
       ArchivedLog log = opener.get();
       report = ArchiveVerifier.verifyLog(log, startTime.toEpochMilli(), executor);
       logProblems.addAll(report.problems());
+      EarlierIds.findProblem(log, topic.getFirstOffset()).ifPresent(logProblems::add);
       if (status != null) {
         ArchiveVerifier.findEndProblem(log, status.archivedOffset(), status.digest())
             .ifPresent(logProblems::add);
