@@ -27,7 +27,7 @@ no copy of entries, no write by a drill, and appends within 60 s. A log of 13 mo
 - A replica asked for ids up to the start of a gap, where no summary ends, and the objects there had expired. Four of 30 seeds found it.
 - The request lists every log, and nodes refused it above 16 KiB, at about 100 logs. An admin of all topics may now send 1 MiB. Ratis's 4 MiB for a command then allow about 2,800 logs.
 - The gap is 15,000 batches for each log, all in memory until they commit. With 128 logs, two of three nodes with 256 MiB heaps ran out of memory. A gap batch with a 64-bit count
-  would remove the cause, but changes the stored format. The controllers now start about one such log for each node at a time (`GapPacer`). A new topic of a restored cluster has the same gap, and is not paced.
+  would remove the cause, but changes the stored format. The controllers now start about one such log for each node at a time (`GapPacer`). Both that and the limit of logs were [replaced](bugs/new-topic-after-restore.md) [later](bugs/restore-log-limit.md).
 
 ## Measured
 

@@ -1,6 +1,7 @@
-# restore-log-limit (open): a restore takes at most 2,048 logs, and a cluster can have 16,384
+# restore-log-limit: a restore took at most 2,048 logs, and a cluster can have 16,384
 
 - **Found by:** a model developer, by arithmetic.
-- **Cause:** The restore is one Raft command, so that it is atomic. Ratis's limit of 4 MiB allows about 2,800 logs.
-- **Fix, not built:** Commit the settings first, then the topics in several commands, and then a mark that ends the restore. A repeated command continues after the last committed topic.
-- **Test:** `ArchiveRestoreControlTest.refusesTopicsOfTwoClustersAndAClusterWithTopics` checks the controllers' refusal. The command line refuses before it plans any log.
+- **Wrong guess:** That a restore is one Raft command, which Ratis limits to 4 MiB, and so needs a protocol of several steps. `CommandSubmitter` already divides a large decision into parts that apply together.
+- **Cause:** The check itself, and the nodes' limit of 1 MiB for an admin's request.
+- **Fix:** The limit is the cluster's, and the request may have 8 MiB.
+- **Test:** `ArchiveRestoreControlTest.restoresAsManyLogsAsAClusterCanHave`.

@@ -1,6 +1,5 @@
 package io.chainlog.client;
 
-import io.chainlog.protocol.Response;
 import io.chainlog.client.core.AppendSubmission;
 import io.chainlog.client.core.ClientCore;
 import io.chainlog.client.core.LogSubscription;
@@ -10,6 +9,7 @@ import io.chainlog.protocol.EntryGroups;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Objects;

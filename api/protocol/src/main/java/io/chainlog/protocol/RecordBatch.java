@@ -22,11 +22,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>gap</em> has format version 2 and only the header. Its entry count is the number of
  * committed offsets that an operator gave up. Nodes store and copy gaps, and send none to clients.
+ * A gap above {@link #MAX_SHORT_GAP_OFFSETS} has its negated count as an i64 in place of those two
+ * fields.
  */
 public final class RecordBatch {
   public static final int HEADER_BYTES = 40;
   public static final int FORMAT_VERSION = 1;
   private static final int GAP_FORMAT_VERSION = 2;
+
+  /** A longer gap needs cluster version 4. */
+  public static final int MAX_SHORT_GAP_OFFSETS = Integer.MAX_VALUE;
 
   /** The head ends a batch once it has this size, so only its last entry can pass it. */
   public static final int TARGET_BYTES = 256 << 10;
@@ -37,32 +42,37 @@ public final class RecordBatch {
 
   // Searches read these often, and reading them from the bytes would cost another cache miss.
   private final long firstOffset;
-  private final int entryCount;
+  private final long offsetCount;
 
   private RecordBatch(byte[] bytes) {
     this.bytes = bytes;
     this.firstOffset = BigEndian.getLong(bytes, 24);
-    this.entryCount = BigEndian.getInt(bytes, 12);
+    this.offsetCount = isLongGap() ? -BigEndian.getLong(bytes, 8) : BigEndian.getInt(bytes, 12);
   }
 
   /** Takes ownership of {@code bytes}, whose entries start at {@link #HEADER_BYTES}. */
   public static RecordBatch sealBatch(
       byte[] bytes, int entryCount, long epoch, long firstOffset, long timestampMs) {
     BigEndian.putInt(bytes, 8, FORMAT_VERSION);
-    return writeHeader(bytes, entryCount, epoch, firstOffset, timestampMs);
+    BigEndian.putInt(bytes, 12, entryCount);
+    return writeHeader(bytes, epoch, firstOffset, timestampMs);
   }
 
   public static RecordBatch createGap(
-      int offsetCount, long epoch, long firstOffset, long timestampMs) {
+      long offsetCount, long epoch, long firstOffset, long timestampMs) {
     var bytes = new byte[HEADER_BYTES];
-    BigEndian.putInt(bytes, 8, GAP_FORMAT_VERSION);
-    return writeHeader(bytes, offsetCount, epoch, firstOffset, timestampMs);
+    BigEndian.putLong(
+        bytes,
+        8,
+        offsetCount > MAX_SHORT_GAP_OFFSETS
+            ? -offsetCount
+            : (long) GAP_FORMAT_VERSION << Integer.SIZE | offsetCount);
+    return writeHeader(bytes, epoch, firstOffset, timestampMs);
   }
 
   private static RecordBatch writeHeader(
-      byte[] bytes, int entryCount, long epoch, long firstOffset, long timestampMs) {
+      byte[] bytes, long epoch, long firstOffset, long timestampMs) {
     BigEndian.putInt(bytes, 0, bytes.length);
-    BigEndian.putInt(bytes, 12, entryCount);
     BigEndian.putLong(bytes, 16, epoch);
     BigEndian.putLong(bytes, 24, firstOffset);
     BigEndian.putLong(bytes, 32, timestampMs);
@@ -100,7 +110,7 @@ public final class RecordBatch {
     }
     if (index != bytes.length
         || (batch.isGap()
-            ? entryCount > 0 || batch.getEntryCount() <= 0
+            ? entryCount > 0 || batch.offsetCount <= (batch.isLongGap() ? MAX_SHORT_GAP_OFFSETS : 0)
             : entryCount != batch.getEntryCount())
         || batch.getEpoch() < 0
         || batch.getFirstOffset() < 0
@@ -127,16 +137,21 @@ public final class RecordBatch {
     return bytes.length;
   }
 
+  /** Returns 0 for a gap. */
   public int getEntryCount() {
-    return entryCount;
+    return isGap() ? 0 : (int) offsetCount;
   }
 
   public boolean isMarker() {
-    return getEntryCount() == 0;
+    return offsetCount == 0;
   }
 
   public boolean isGap() {
-    return BigEndian.getInt(bytes, 8) == GAP_FORMAT_VERSION;
+    return BigEndian.getInt(bytes, 8) == GAP_FORMAT_VERSION || isLongGap();
+  }
+
+  private boolean isLongGap() {
+    return bytes[8] < 0;
   }
 
   public int getChecksum() {
@@ -153,7 +168,7 @@ public final class RecordBatch {
 
   /** Returns the offset after the last entry. */
   public long getEndOffset() {
-    return getFirstOffset() + getEntryCount();
+    return firstOffset + offsetCount;
   }
 
   public long getTimestampMs() {
@@ -182,6 +197,6 @@ public final class RecordBatch {
   @Override
   public String toString() {
     return "%s(epoch=%d, firstOffset=%d, entryCount=%d)"
-        .formatted(isGap() ? "gap" : "batch", getEpoch(), getFirstOffset(), getEntryCount());
+        .formatted(isGap() ? "gap" : "batch", getEpoch(), firstOffset, offsetCount);
   }
 }

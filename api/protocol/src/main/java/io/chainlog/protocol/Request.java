@@ -145,15 +145,16 @@ public sealed interface Request {
   record GetHighestRequestId(int correlationId, int logId, String clientId) implements LogRequest {}
 
   /**
-   * Answered by one page of the client index, a {@link Response.RequestIdPage}. Together the
-   * pages cover the entries below {@code endOffset}, and may cover later ones. It needs cluster
-   * version 4.
+   * Answered by one page of the client index, a {@link Response.RequestIdPage}. Together the pages
+   * cover the entries below {@code endOffset}, and may cover later ones. It needs cluster version
+   * 4.
    *
    * @param exact whether the page is of all request ids, or of each client's highest
    * @param resumeKey that of the previous page, from any member, or empty for the first
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record ListRequestIds(int correlationId, int logId, long endOffset, boolean exact, byte[] resumeKey)
+  record ListRequestIds(
+      int correlationId, int logId, long endOffset, boolean exact, byte[] resumeKey)
       implements LogRequest {}
 
   /** Answered by the committed offset of the request, or -1. */

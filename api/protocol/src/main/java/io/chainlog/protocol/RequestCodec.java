@@ -130,7 +130,9 @@ public final class RequestCodec {
     } else if (request instanceof Request.GetHighestRequestId highest) {
       writeString(beginLogFrame(output, GET_HIGHEST_REQUEST_ID, highest), highest.clientId());
     } else if (request instanceof Request.ListRequestIds list) {
-      beginLogFrame(output, LIST_REQUEST_IDS, list).writeLong(list.endOffset()).writeBoolean(list.exact());
+      beginLogFrame(output, LIST_REQUEST_IDS, list)
+          .writeLong(list.endOffset())
+          .writeBoolean(list.exact());
       Fields.writeSizedBytes(output, list.resumeKey());
     } else if (request instanceof Request.FindRequest find) {
       writeString(beginLogFrame(output, FIND_REQUEST, find), find.clientId());
@@ -216,7 +218,11 @@ public final class RequestCodec {
           new Request.GetHighestRequestId(id, frame.readInt(), readString(frame));
       case LIST_REQUEST_IDS ->
           new Request.ListRequestIds(
-              id, frame.readInt(), frame.readLong(), frame.readBoolean(), Fields.readSizedBytes(frame));
+              id,
+              frame.readInt(),
+              frame.readLong(),
+              frame.readBoolean(),
+              Fields.readSizedBytes(frame));
       case FIND_REQUEST ->
           new Request.FindRequest(id, frame.readInt(), readString(frame), frame.readLong());
       case SUBSCRIBE ->

@@ -49,7 +49,8 @@ class CodecFuzzTest {
     BigEndian.putInt(bytes, 4, BigEndian.computeCrc32c(bytes, 8, bytes.length - 8));
     try {
       RecordBatch batch = RecordBatch.parseBatch(bytes);
-      assertThat(batch.findEntryIndex(batch.getEndOffset())).isEqualTo(bytes.length);
+      assertThat(batch.findEntryIndex(batch.getFirstOffset() + batch.getEntryCount()))
+          .isEqualTo(bytes.length);
     } catch (MalformedDataException expected) {
       // The only permitted failure.
     }

@@ -86,6 +86,20 @@ class CodecPropertyTest {
   }
 
   @Example
+  void encodesAGapOfAnyLengthInOneHeader() {
+    for (long count : new long[] {1, Integer.MAX_VALUE, 1L << 31, 1L << 32, Long.MAX_VALUE - 5}) {
+      byte[] bytes = RecordBatch.createGap(count, 1, 5, 0).getBytes();
+      RecordBatch gap = RecordBatch.parseBatch(bytes);
+
+      assertThat(gap.isGap() && !gap.isMarker()).isTrue();
+      assertThat(gap.getEndOffset()).isEqualTo(5 + count);
+      assertThat(bytes).hasSize(RecordBatch.HEADER_BYTES);
+      // Release 1.1.0 reads only the version 2.
+      assertThat(BigEndian.getInt(bytes, 8) == 2).isEqualTo(count <= Integer.MAX_VALUE);
+    }
+  }
+
+  @Example
   void rejectsHugeLengthsBeforeItWaitsOrAllocates() {
     for (int length : new int[] {-1, 4, 9999, Integer.MAX_VALUE}) {
       assertThatThrownBy(() -> FrameFormat.findFrameBytes(Unpooled.copyInt(length), 9999))

@@ -54,7 +54,8 @@ final class MessageSamples {
         new Request.FindSizeBoundary(id, logId, random.nextLong()),
         new Request.FindTimestamp(id, logId, random.nextLong(), random.nextBoolean()),
         new Request.GetHighestRequestId(id, logId, createText()),
-        new Request.ListRequestIds(id, logId, random.nextLong(), random.nextBoolean(), createEntry()),
+        new Request.ListRequestIds(
+            id, logId, random.nextLong(), random.nextBoolean(), createEntry()),
         new Request.FindRequest(id, logId, createText(), random.nextLong()),
         new Request.Subscribe(id, logId, random.nextLong(), random.nextInt()),
         new Request.GrantCredit(id, logId, random.nextInt()),

@@ -1,12 +1,12 @@
 package io.chainlog.archive;
 
-import io.chainlog.archive.format.StoredHistory;
-import io.chainlog.archive.format.EarlierIdPage;
-import io.chainlog.archive.read.EarlierIds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.archive.format.EarlierIdPage;
 import io.chainlog.archive.format.ObjectName;
+import io.chainlog.archive.format.StoredHistory;
+import io.chainlog.archive.read.EarlierIds;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.store.ObjectStoreException;

@@ -1,6 +1,5 @@
 package io.chainlog.archive;
 
-import io.chainlog.protocol.Response;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,6 +27,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Header;
 import io.chainlog.protocol.LostRangeMessage;
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.protocol.Response;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,7 +124,9 @@ final class ModelLog implements ClusterConnection {
   UploadJob createJob() {
     var topic =
         new TopicDescriptor(topicName, LOCATION.topicId(), List.of(0), 3, 2, 0, 0)
-            .withArchive(new ArchiveSettings("s3://bucket", 1, 0, List.of(archiveStartOffset), List.of(), false));
+            .withArchive(
+                new ArchiveSettings(
+                    "s3://bucket", 1, 0, List.of(archiveStartOffset), List.of(), false));
     boolean isConfirmed = reportedHistoryId == historyId;
     return new UploadJob(
         topic,

@@ -66,7 +66,6 @@ final class Reconciler {
   private final long reservationStep;
   private final NodeRegistry registry;
   private final ClusterObserver observer;
-  private final GapPacer gapPacer;
   private final NavigableSet<Integer> changedLogs = new TreeSet<>();
   private final NavigableSet<Integer> unsettledLogs = new TreeSet<>();
   private final NavigableSet<Integer> sweptLogs = new TreeSet<>();
@@ -110,7 +109,6 @@ final class Reconciler {
     usesStandbys = environment.usesStandbys();
     reservationStep = environment.getReservationStep();
     this.state = state;
-    gapPacer = new GapPacer(state);
     registry = new NodeRegistry(state, published, nowMs, changedLogs::add);
     observer = new ClusterObserver(state, registry, published, publisher::admitsNode, nowMs);
     nextTrimTimeMs = nowMs;
@@ -268,7 +266,7 @@ final class Reconciler {
         continue;
       }
       Change.PutLog change = planLog(view, placement, nowMs);
-      if (change != null && gapPacer.admitChange(view, change.log(), nowMs)) {
+      if (change != null) {
         addChange.accept(Adoption.recordResumePosition(view, change));
         placement.recordEpoch(view.log(), change.log());
       }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
-import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.RestoredTopic;
 import io.chainlog.protocol.TopicNames;
 import java.util.Collections;
@@ -54,21 +54,15 @@ class ArchiveRestoreControlTest {
   }
 
   @Test
-  void startsOnlyAFewLogsAtATime() {
-    var emptyLog = new RestoredTopic.RestoredLog(0, 0, 0, LogPosition.ZERO, 0);
-    applyRequest(
-        createRestore(
-            new RestoredTopic(
-                URL, createTopic("parcels", 0, 40).topic(), Collections.nCopies(40, emptyLog))));
+  void restoresAsManyLogsAsAClusterCanHave() {
+    AdminRequest request = createRestore(createTopics(4));
+    assertThat(AdminJson.encodeJson(request).length()).isLessThan(300 * 16_384);
 
-    cluster.waitUntil(
-        20_000,
-        () -> {
-          List<LogStatus> logs = cluster.getStatus().logs();
-          assertThat(logs.stream().filter(log -> !log.active() && log.members().size() > 1).count())
-              .isLessThanOrEqualTo(4);
-          return logs.stream().allMatch(LogStatus::active);
-        });
+    applyRequest(request);
+
+    assertThat(cluster.listTopics())
+        .hasSize(4)
+        .allMatch(topic -> topic.logIds().size() == 4096 && topic.archive().readOnly());
   }
 
   @Test
@@ -77,11 +71,17 @@ class ArchiveRestoreControlTest {
         cluster.sendAdmin(createRestore(createTopic("a", 0, 2), createTopic("b", 1, 1))),
         "both have log id 1");
 
-    cluster.assertRefusal(cluster.sendAdmin(createRestore(createTopic("a", 0, 2049))), "2048");
+    cluster.assertRefusal(cluster.sendAdmin(createRestore(createTopics(5))), "16384");
     cluster.createTopic(1);
 
     cluster.assertRefusal(
         cluster.sendAdmin(createRestore(createTopic("a", 7, 1))), "has never had a topic");
+  }
+
+  private static RestoredTopic[] createTopics(int topicCount) {
+    return IntStream.range(0, topicCount)
+        .mapToObj(index -> createTopic("topic-" + index, index * 4096, 4096))
+        .toArray(RestoredTopic[]::new);
   }
 
   private static RestoredTopic createTopic(String name, int firstLogId, int logCount) {

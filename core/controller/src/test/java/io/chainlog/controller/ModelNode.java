@@ -435,7 +435,8 @@ final class ModelNode implements PollConnection {
                     false,
                     comparedHolders,
                     List.of(),
-                    null, List.of())));
+                    null,
+                    List.of())));
     var descriptor =
         new NodeDescriptor(
             identity, host + ":1", host + ":2", "", hostLabel, rack, "", directoryFingerprint, "");

@@ -96,7 +96,8 @@ final class RelayedRead implements Consumer<Response> {
       case Request.GetHighestRequestId query ->
           new Request.GetHighestRequestId(attemptId, logId, query.clientId());
       case Request.ListRequestIds query ->
-          new Request.ListRequestIds(attemptId, logId, query.endOffset(), query.exact(), query.resumeKey());
+          new Request.ListRequestIds(
+              attemptId, logId, query.endOffset(), query.exact(), query.resumeKey());
       case Request.FindRequest query ->
           new Request.FindRequest(attemptId, logId, query.clientId(), query.requestId());
       default -> throw new InvariantViolationError("request=" + request + " is not a read");

@@ -22,7 +22,7 @@ public final class LogAppender {
   public void appendBatch(RecordBatch batch) {
     log.appendBatch(batch);
     appendedBytes.addAmount(batch.getByteCount());
-    appendedEntries.addAmount(batch.isGap() ? 0 : batch.getEntryCount());
+    appendedEntries.addAmount(batch.getEntryCount());
   }
 
   /** Raises the commit offset, unless it already covers {@code commitOffset}. */

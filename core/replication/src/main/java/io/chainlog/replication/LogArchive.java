@@ -1,8 +1,8 @@
 package io.chainlog.replication;
 
-import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
@@ -69,7 +69,8 @@ public final class LogArchive {
     callSource(callback, reference -> source.readRequestIds(reference, range, exact, callback));
   }
 
-  public void readEarlierIds(boolean exact, byte[] resumeKey, Consumer<ArchiveResult<ClientPage>> callback) {
+  public void readEarlierIds(
+      boolean exact, byte[] resumeKey, Consumer<ArchiveResult<ClientPage>> callback) {
     callSource(callback, reference -> source.readEarlierIds(reference, exact, resumeKey, callback));
   }
 

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param comparedHolders while its copy has no source: the holders that have reported their ranges
  * @param heaviestSenders from a head: its heavy and its throttled senders
  * @param archiveEnd from a reference: the result of the {@link ArchiveSearch} in {@code epoch}
- * @param unreadableIdRanges from a first member: the first trimmed offsets whose highest request ids
- *     are only in bad objects of the archive. It gives them up only after a loss names them.
+ * @param unreadableIdRanges from a first member: the first trimmed offsets whose highest request
+ *     ids are only in bad objects of the archive. It gives them up only after a loss names them.
  */
 public record ReplicaReport(
     int logId,

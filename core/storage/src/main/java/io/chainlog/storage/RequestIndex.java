@@ -30,8 +30,8 @@ public interface RequestIndex {
     void importPage(ClientPage page, Consumer<Boolean> callback);
 
     /**
-     * Like {@link #importPage}, for a page that may also have ids of entries that this log has lost.
-     * Its exact ids are therefore undecidable instead of committed.
+     * Like {@link #importPage}, for a page that may also have ids of entries that this log has
+     * lost. Its exact ids are therefore undecidable instead of committed.
      */
     void importArchivedPage(ClientPage page, Consumer<Boolean> callback);
   }

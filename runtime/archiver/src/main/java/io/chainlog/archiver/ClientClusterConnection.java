@@ -1,6 +1,5 @@
 package io.chainlog.archiver;
 
-import io.chainlog.protocol.Response;
 import io.chainlog.archive.upload.ClusterConnection;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
@@ -13,6 +12,7 @@ import io.chainlog.cluster.admin.AdminJson;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Response;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;

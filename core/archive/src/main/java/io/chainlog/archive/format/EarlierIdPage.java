@@ -1,7 +1,8 @@
 package io.chainlog.archive.format;
 
-import java.nio.ByteBuffer;
 import io.chainlog.archive.store.ObjectStore;
+import java.nio.ByteBuffer;
+
 /**
  * One page of a log's client index. Together the pages have the request ids of the entries that
  * were trimmed before the archive began. They may also have ids of later entries.

@@ -1,13 +1,15 @@
 package io.chainlog.archive.format;
 
-import java.util.List;
-import java.util.HexFormat;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.Zstd;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
-import com.github.luben.zstd.Zstd;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+
 /** Objects of one zstd frame, followed by a digest that also covers their key. */
 final class SealedObjects {
   private static final int MAX_STORED_BYTES = 64 << 20;

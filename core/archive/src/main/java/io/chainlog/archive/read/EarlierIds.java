@@ -1,10 +1,11 @@
 package io.chainlog.archive.read;
 
-import java.util.List;
-import java.util.function.BiFunction;
-import java.util.Optional;
-import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.format.EarlierIdPage;
+import io.chainlog.archive.store.ArchiveIntegrityException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+
 /**
  * Reads the {@link EarlierIdPage}s of a history. The client index only grows, so the pages of a
  * sequence may come from different times, replicas and ancestors.
@@ -17,7 +18,8 @@ public final class EarlierIds {
     try {
       return EarlierIdPage.readPage(
           log.getStore(),
-          EarlierIdPage.formatKey(log.getLocation(), log.getHistory().historyId(), exact, resumeKey));
+          EarlierIdPage.formatKey(
+              log.getLocation(), log.getHistory().historyId(), exact, resumeKey));
     } catch (ArchiveIntegrityException e) {
       if (!log.hasParent()) {
         throw e;
@@ -37,8 +39,8 @@ public final class EarlierIds {
   }
 
   /**
-   * Calls {@code pageSource} for each page of the highest ids, and then of the exact ones. A history that starts at the
-   * topic's {@code firstOffset} has none.
+   * Calls {@code pageSource} for each page of the highest ids, and then of the exact ones. A
+   * history that starts at the topic's {@code firstOffset} has none.
    */
   public static void visitPages(
       ArchivedLog log, long firstOffset, BiFunction<Boolean, byte[], EarlierIdPage> pageSource) {

@@ -1,24 +1,23 @@
 package io.chainlog.archive.serve;
 
-import java.nio.ByteBuffer;
-import io.chainlog.cluster.OffsetRanges;
-import io.chainlog.archive.read.EarlierIds;
-import io.chainlog.archive.format.EarlierIdPage;
-import io.chainlog.cluster.ClientPage;
 import io.chainlog.archive.format.ArchiveObject;
+import io.chainlog.archive.format.EarlierIdPage;
 import io.chainlog.archive.format.EntryBlock;
 import io.chainlog.archive.format.ExpiryMarkers;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.read.ArchiveEnds;
 import io.chainlog.archive.read.ArchivedLog;
 import io.chainlog.archive.read.ArchivedRequestIds;
+import io.chainlog.archive.read.EarlierIds;
 import io.chainlog.archive.read.HistorySelector;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.store.ObjectStoreException;
 import io.chainlog.cluster.ArchiveEnd;
+import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.cluster.archive.ArchiveResult;
 import io.chainlog.cluster.archive.ArchiveSource;
@@ -27,6 +26,7 @@ import io.chainlog.cluster.archive.EndQuery;
 import io.chainlog.cluster.archive.TimeSearchKey;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Scheduler;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -196,7 +196,10 @@ public final class ArchiveReader implements ArchiveSource {
 
   @Override
   public void readEarlierIds(
-      ArchiveReference log, boolean exact, byte[] resumeKey, Consumer<ArchiveResult<ClientPage>> callback) {
+      ArchiveReference log,
+      boolean exact,
+      byte[] resumeKey,
+      Consumer<ArchiveResult<ClientPage>> callback) {
     readOnce(
         pageReads,
         new PageRead(log, exact, ByteBuffer.wrap(resumeKey)),
@@ -237,12 +240,11 @@ public final class ArchiveReader implements ArchiveSource {
     long offset = range.fromOffset();
     OffsetRange gap = object.findGap(offset);
     if (gap != null) {
-      long firstOffset = gap.countEntries() > Integer.MAX_VALUE ? offset : gap.fromOffset();
       RecordBatch batch =
           RecordBatch.createGap(
-              (int) Math.min(gap.toOffset() - firstOffset, Integer.MAX_VALUE),
+              gap.countEntries(),
               /* epoch= */ 0,
-              firstOffset,
+              gap.fromOffset(),
               object.object().getFooter().findBlock(offset).lastTimestampMs());
       callback.accept(new ArchiveResult.Success<>(List.of(batch)));
       return;

@@ -1,12 +1,12 @@
 package io.chainlog.archive.upload;
 
-import io.chainlog.protocol.Response;
 import io.chainlog.client.LogName;
 import io.chainlog.client.ReadResult;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.protocol.Response;
 import java.util.concurrent.CompletableFuture;
 
 /** What an archiver needs of a cluster. A process and the simulator each implement it. */

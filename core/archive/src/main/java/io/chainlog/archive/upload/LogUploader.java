@@ -1,20 +1,19 @@
 package io.chainlog.archive.upload;
 
-import io.chainlog.protocol.Response;
-import io.chainlog.archive.read.EarlierIds;
-import io.chainlog.archive.format.EarlierIdPage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.archive.format.ArchiveObject;
 import io.chainlog.archive.format.ChainEnd;
 import io.chainlog.archive.format.Digests;
+import io.chainlog.archive.format.EarlierIdPage;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.format.ObjectBuilder;
 import io.chainlog.archive.format.ObjectFooter;
 import io.chainlog.archive.format.StoredHistory;
 import io.chainlog.archive.format.StoredTopic;
 import io.chainlog.archive.read.ArchivedLog;
+import io.chainlog.archive.read.EarlierIds;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.store.ObjectStoreException;
@@ -25,6 +24,7 @@ import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ArchivedLogStatus;
 import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Response;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -172,7 +172,9 @@ public final class LogUploader {
       history = new HistoryPlanner(cluster, store, job).planHistory();
       var planned = new ArchivedLog(store, location, history);
       EarlierIds.visitPages(
-          planned, job.topic().getFirstOffset(), (exact, resumeKey) -> archivePage(planned, exact, resumeKey));
+          planned,
+          job.topic().getFirstOffset(),
+          (exact, resumeKey) -> archivePage(planned, exact, resumeKey));
       confirmHistory();
       history = history.storeHistory(store, location);
     }

@@ -1,9 +1,8 @@
 package io.chainlog.controller.admin;
 
-import io.chainlog.protocol.TopicNames;
-import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.ArchiveSettings;
+import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.TopicDescriptor;
@@ -18,6 +17,7 @@ import io.chainlog.controller.state.DataLoss;
 import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
 import io.chainlog.controller.state.RestoreRecord;
+import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -117,8 +117,7 @@ final class ArchiveRestore {
         }
       }
     }
-    AdminException.checkRange(
-        "log_count", namesByLogId.size(), 1, RestoredTopic.MAX_TOTAL_LOG_COUNT);
+    AdminException.checkRange("log_count", namesByLogId.size(), 1, TopicOperations.MAX_LOGS);
   }
 
   private static long findKnownOffset(RestoredTopic restored) {

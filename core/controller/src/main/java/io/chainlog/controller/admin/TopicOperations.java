@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 /** Admin requests about a topic. */
 public final class TopicOperations {
   private static final int MAX_LOGS_PER_TOPIC = 4096;
-  private static final int MAX_LOGS = 16_384;
+  static final int MAX_LOGS = 16_384;
   private static final int MAX_CHAIN_LENGTH = 7;
 
   private TopicOperations() {}

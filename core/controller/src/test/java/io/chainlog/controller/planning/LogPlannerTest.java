@@ -350,7 +350,8 @@ class LogPlannerTest {
             false,
             List.of(),
             List.of(),
-            null, List.of());
+            null,
+            List.of());
     var poll =
         new Poll(
             1,

@@ -69,6 +69,7 @@ class ArchivedLossTest {
         false,
         List.of(),
         List.of(),
-        null, List.of());
+        null,
+        List.of());
   }
 }

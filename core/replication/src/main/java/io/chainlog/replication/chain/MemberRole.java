@@ -264,11 +264,11 @@ public final class MemberRole implements EpochRole {
   }
 
   private void appendGap() {
-    while (log.getEndOffset() < resumeOffset) {
+    if (log.getEndOffset() < resumeOffset) {
       ClusterClock clock = services.clock();
       log.appendBatch(
           RecordBatch.createGap(
-              (int) Math.min(resumeOffset - log.getEndOffset(), Integer.MAX_VALUE),
+              resumeOffset - log.getEndOffset(),
               epoch,
               log.getEndOffset(),
               Math.max(

@@ -121,9 +121,10 @@ public final class ArchiveExtender {
     log.appendBatch(RecordBatch.createMarker(target.epoch(), target.offset()));
     // The offsets of deleted topics of this name are a gap, which no archive has.
     long firstOffset = services.bounds().getFirstOffset();
-    for (long offset = kept.offset(); offset < firstOffset; offset += Integer.MAX_VALUE) {
+    if (kept.offset() < firstOffset) {
       log.fillBatches(
-          List.of(GapWriter.createGap(log, new OffsetRange(offset, firstOffset), 0)), () -> {});
+          List.of(GapWriter.createGap(log, new OffsetRange(kept.offset(), firstOffset), 0)),
+          () -> {});
     }
   }
 }

@@ -1,28 +1,29 @@
 package io.chainlog.replication.copy;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.chainlog.storage.RequestIndex.ClientImport;
-import io.chainlog.cluster.ClientPage;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.archive.ArchiveResult;
 import io.chainlog.cluster.archive.ArchivedIds;
 import io.chainlog.storage.LogStore;
+import io.chainlog.storage.RequestIndex.ClientImport;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Imports from the archive the request ids of trimmed entries that no holder supplies. Only the
  * first member does, and the others copy them from it. The highest ids come first, because a head
  * needs no others for new appends. The exact ones follow from the newest, which are retried most.
  *
- * <p>Invariant: the replica gives up the highest ids of unexpired offsets only after an accepted loss
- * names exactly these. Otherwise a reader could get a request from a repaired object, and its retry.
+ * <p>Invariant: the replica gives up the highest ids of unexpired offsets only after an accepted
+ * loss names exactly these. Otherwise a reader could get a request from a repaired object, and its
+ * retry.
  */
 final class ArchiveIdCopier {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveIdCopier.class);

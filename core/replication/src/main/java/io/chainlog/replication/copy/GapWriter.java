@@ -1,14 +1,15 @@
 package io.chainlog.replication.copy;
 
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.replication.ChainTable;
 import io.chainlog.replication.ClusterClock;
 import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.dedup.RequestIdExchange;
 import io.chainlog.storage.LogStore;
-import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,9 +22,9 @@ import org.slf4j.LoggerFactory;
  */
 final class GapWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(GapWriter.class);
-  private static final int MAX_GAPS_PER_WRITE = 1024;
 
   private final LogStore log;
+  private final ChainTable table;
   private final LogBounds bounds;
   private final ClusterClock clock;
   private final RequestIdExchange requestIds;
@@ -33,14 +34,14 @@ final class GapWriter {
   GapWriter(CopyServices services) {
     requestIds = services.requestIds();
     log = services.log();
+    table = services.table();
     clock = services.clock();
     bounds = services.bounds();
   }
 
-  /** Returns a gap for as much of {@code range} as one batch can count. */
   static RecordBatch createGap(LogStore log, OffsetRange range, long timestampMs) {
     return RecordBatch.createGap(
-        (int) Math.min(range.countEntries(), Integer.MAX_VALUE),
+        range.countEntries(),
         log.getPositionAt(range.fromOffset() + 1).epoch(),
         range.fromOffset(),
         timestampMs);
@@ -107,18 +108,19 @@ final class GapWriter {
               nextBatches.isEmpty()
                   ? Math.max(log.getLastTimestampMs(), clock.readTimestampMs())
                   : nextBatches.getFirst().getTimestampMs();
-          var gaps = new ArrayList<RecordBatch>();
-          long offset = range.fromOffset();
-          while (offset < range.toOffset() && gaps.size() < MAX_GAPS_PER_WRITE) {
-            gaps.add(createGap(log, new OffsetRange(offset, range.toOffset()), timestampMs));
-            offset = gaps.getLast().getEndOffset();
-          }
+          long endOffset =
+              table.getClusterVersion() >= ClusterVersion.RELEASE_1_2
+                  ? range.toOffset()
+                  : Math.min(
+                      range.toOffset(), range.fromOffset() + RecordBatch.MAX_SHORT_GAP_OFFSETS);
           LOGGER.warn(
               "logId={}: storing a gap at offsets {} to {}",
               log.getLogId(),
               range.fromOffset(),
-              offset - 1);
-          log.fillBatches(gaps, () -> writing = false);
+              endOffset - 1);
+          log.fillBatches(
+              List.of(createGap(log, new OffsetRange(range.fromOffset(), endOffset), timestampMs)),
+              () -> writing = false);
         });
   }
 }

@@ -1,6 +1,5 @@
 package io.chainlog.replication.copy;
 
-import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.CopyProgress;
@@ -8,6 +7,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.RateMeter;
@@ -345,7 +345,7 @@ public final class RangeCopier {
     }
   }
 
-  /** The gap after a restore has thousands of small batches, and is one stripe. */
+  /** The gap after a restore has trillions of offsets, and is one stripe. */
   private long findStripeEnd(long offset) {
     OffsetRange gap = OffsetRanges.findRange(services.bounds().listSkippedRanges(), offset);
     long stripeBytes = services.store().getDataFileBytes() / STRIPES_PER_DATA_FILE + 1;
@@ -431,7 +431,7 @@ public final class RangeCopier {
   private void recordCopy(List<RecordBatch> batches) {
     long byteCount = RecordBatch.countBytes(batches);
     copiedBytes.addAmount(byteCount);
-    batches.forEach(batch -> copiedEntryCount += batch.isGap() ? 0 : batch.getEntryCount());
+    batches.forEach(batch -> copiedEntryCount += batch.getEntryCount());
     limiter.recordCopy(
         byteCount,
         services.table().getCopyLimitBytesPerSecond(),

@@ -173,11 +173,7 @@ final class ReadAhead {
         batches -> {
           callback.accept(batches);
           if (!batches.isEmpty()) {
-            long entryCount =
-                batches.stream()
-                    .filter(batch -> !batch.isGap())
-                    .mapToLong(RecordBatch::getEntryCount)
-                    .sum();
+            long entryCount = batches.stream().mapToLong(RecordBatch::getEntryCount).sum();
             entriesPerRead = Math.max(1, entryCount * readBytes / RecordBatch.countBytes(batches));
             maxReadCount = MAX_READ_COUNT;
             catchUpLimiter.recordLag(log.getLastTimestampMs() - batches.getLast().getTimestampMs());

@@ -1,14 +1,15 @@
 package io.chainlog.replication.read;
 
-import java.util.List;
-import io.chainlog.cluster.OffsetRanges;
-import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.ClientPageRequest;
-import io.chainlog.storage.dedup.ClientPageCodec;
-import io.chainlog.replication.ClientConnection;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.ErrorCode;
-import io.chainlog.protocol.Response;
 import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.replication.ClientConnection;
+import io.chainlog.storage.dedup.ClientPageCodec;
+import java.util.List;
+
 /** Answers {@link Request.ListRequestIds}, with which an archive begins. */
 final class RequestIdQueries {
   /** A page has up to 2 MiB. */

@@ -10,9 +10,6 @@ import java.util.List;
  * @param topic its last archived settings
  */
 public record RestoredTopic(String url, TopicDescriptor topic, List<RestoredLog> logs) {
-  /** One command restores all logs with 1.5 KB each, and Ratis limits a command to 4 MiB. */
-  public static final int MAX_TOTAL_LOG_COUNT = 2048;
-
   /**
    * One log.
    *

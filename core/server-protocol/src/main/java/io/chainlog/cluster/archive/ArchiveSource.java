@@ -1,7 +1,7 @@
 package io.chainlog.cluster.archive;
 
-import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.ArchiveEnd;
+import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
@@ -69,9 +69,12 @@ public interface ArchiveSource {
       Consumer<ArchiveResult<ArchivedIds>> callback);
 
   /**
-   * Reads a page of the request ids from before the archive began. Its range ends at the
-   * start of the history, and its end position is {@code ZERO}.
+   * Reads a page of the request ids from before the archive began. Its range ends at the start of
+   * the history, and its end position is {@code ZERO}.
    */
   void readEarlierIds(
-      ArchiveReference log, boolean exact, byte[] resumeKey, Consumer<ArchiveResult<ClientPage>> callback);
+      ArchiveReference log,
+      boolean exact,
+      byte[] resumeKey,
+      Consumer<ArchiveResult<ClientPage>> callback);
 }

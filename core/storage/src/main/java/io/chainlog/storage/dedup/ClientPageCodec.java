@@ -1,7 +1,5 @@
 package io.chainlog.storage.dedup;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.storage.dedup.ClientKey.Kind;
 import io.chainlog.storage.format.StoreFile;
@@ -10,6 +8,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
 
 /**
  * The pages in which one section of a replica's index reaches another replica. A page is a sequence

@@ -225,7 +225,8 @@ final class ClientImporter {
       }
       ClientRunWriter writer =
           exact && isArchived
-              ? ClientPageCodec.prepareUndecidableImport(allocateFile(), clients.indexId, page.rows())
+              ? ClientPageCodec.prepareUndecidableImport(
+                  allocateFile(), clients.indexId, page.rows())
               : ClientPageCodec.prepareImport(allocateFile(), clients.indexId, exact, page.rows());
       writeImport(
           writer.withLogIds(Map.of(clients.indexId, state.logId)),

@@ -133,7 +133,8 @@ public final class SyntheticNode {
         false,
         List.of(),
         List.of(),
-        null, List.of());
+        null,
+        List.of());
   }
 
   private List<Suspicion> listSuspicions() {

@@ -30,8 +30,8 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
   private static final int MAX_APPEND_BYTES =
       EntryFormat.MAX_PAYLOAD_BYTES + RequestCodec.MAX_APPEND_OVERHEAD_BYTES;
 
-  /** For an admin of all topics, whose restore or expiry lists every log. */
-  private static final int MAX_ADMIN_BYTES = 1 << 20;
+  /** For an admin of all topics, whose restore or expiry lists every log, in up to 300 bytes. */
+  private static final int MAX_ADMIN_BYTES = 8 << 20;
 
   private final ClientLoop loop;
   private final ClientChannel client;

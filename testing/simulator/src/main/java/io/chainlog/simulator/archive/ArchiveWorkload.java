@@ -109,7 +109,8 @@ public final class ArchiveWorkload implements AutoCloseable {
       RestoredTopic.RestoredLog log = logs.getLast();
       long endOffset =
           Math.max(
-              log.end().offset(), log.startOffset() > topic.getFirstOffset() ? log.startOffset() : 0);
+              log.end().offset(),
+              log.startOffset() > topic.getFirstOffset() ? log.startOffset() : 0);
       ReferenceLog reference = cluster.getChecker().getLog(topic.logIds().get(index));
       CommittedEntry next = reference.findEntryAtOrAfter(endOffset);
       if (next != null

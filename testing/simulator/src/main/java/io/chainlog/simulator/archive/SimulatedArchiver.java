@@ -1,6 +1,5 @@
 package io.chainlog.simulator.archive;
 
-import io.chainlog.protocol.Response;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
@@ -22,6 +21,7 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ArchiveStatus;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.runtime.EventLoop;
@@ -118,11 +118,11 @@ final class SimulatedArchiver {
       return client.getOffsetRange(log).thenApply(LogRange::latestOffset);
     }
 
-  @Override
-  public CompletableFuture<Response.RequestIdPage> listRequestIds(
-      LogName log, long endOffset, boolean exact, byte[] resumeKey) {
-    return client.listRequestIds(log, endOffset, exact, resumeKey);
-  }
+    @Override
+    public CompletableFuture<Response.RequestIdPage> listRequestIds(
+        LogName log, long endOffset, boolean exact, byte[] resumeKey) {
+      return client.listRequestIds(log, endOffset, exact, resumeKey);
+    }
 
     @Override
     public Subscription subscribeToLog(

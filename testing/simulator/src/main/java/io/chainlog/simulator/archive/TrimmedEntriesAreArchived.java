@@ -34,7 +34,8 @@ final class TrimmedEntriesAreArchived {
 
   void checkLog(LogLocation location, ReferenceLog log) {
     long trimOffset = log.getTrimOffset();
-    if (trimOffset <= Math.max(log.getExpiredOffset(), checkedOffsets.getOrDefault(log.getLogId(), 0L))) {
+    if (trimOffset
+        <= Math.max(log.getExpiredOffset(), checkedOffsets.getOrDefault(log.getLogId(), 0L))) {
       return;
     }
     checkedOffsets.put(log.getLogId(), trimOffset);

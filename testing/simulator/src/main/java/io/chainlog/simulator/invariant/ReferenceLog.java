@@ -89,12 +89,17 @@ public final class ReferenceLog {
     entries.subList(0, findIndex(offset)).forEach(entry -> entriesByKey.remove(entry.key()));
   }
 
-  /** Returns whether a restore can know the request only from the ids with which its archive began. */
+  /**
+   * Returns whether a restore can know the request only from the ids with which its archive began.
+   */
   boolean isKnownOnlyFromEarlierIds(RequestKey key) {
     return keysWithoutArchivedEntry.contains(key);
   }
 
-  /** Records that only an archive from {@code startOffset} is left, restored up to {@code endOffset}. */
+  /**
+   * Records that only an archive from {@code startOffset} is left, restored up to {@code
+   * endOffset}.
+   */
   public void recordRestore(long startOffset, long endOffset) {
     if (startOffset > firstOffset) {
       entries.stream()

@@ -1,11 +1,9 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.protocol.Response;
-import io.chainlog.protocol.Request;
-import io.chainlog.archive.format.ObjectFooter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.archive.format.IdSummary;
+import io.chainlog.archive.format.ObjectFooter;
 import io.chainlog.archive.read.ArchiveScanner;
 import io.chainlog.archive.read.ArchivedLog;
 import io.chainlog.archive.read.ScanRange;
@@ -16,9 +14,10 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
-import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;

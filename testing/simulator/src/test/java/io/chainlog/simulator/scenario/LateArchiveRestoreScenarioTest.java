@@ -1,18 +1,17 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.protocol.Request;
-import io.chainlog.simulator.cluster.SimulatedNode;
-import io.chainlog.simulator.invariant.RequestKey;
-import io.chainlog.simulator.workload.Payloads;
-import java.util.stream.IntStream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.Operator;
-import io.chainlog.testkit.ExpectedFailure;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.invariant.RequestKey;
+import io.chainlog.simulator.workload.Payloads;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** A log is restored whose first entries were trimmed before it had an archive. */

@@ -11,6 +11,7 @@ import io.chainlog.protocol.DeletedOffsetMessage;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogGap;
 import io.chainlog.protocol.LostEndMessage;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.ClusterShape;
@@ -22,6 +23,7 @@ import io.chainlog.simulator.invariant.PromiseViolationError;
 import io.chainlog.simulator.invariant.RequestKey;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.Payloads;
+import io.chainlog.storage.LogStore;
 import io.chainlog.storage.memory.MemoryDirectory;
 import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
@@ -214,7 +216,7 @@ class OffsetReuseScenarioTest extends Scenario {
     }
     assertRecovery();
 
-    // The gap has over 10,000 batches, which a copy must not fetch one by one.
+    // A copy must not divide the trillions of offsets of the gap into stripes.
     appendPastCache();
     SimulatedNode tail = getMembers().getLast();
     var fetchCount = new AtomicInteger();
@@ -284,6 +286,25 @@ class OffsetReuseScenarioTest extends Scenario {
     assertThat(refusal.code()).isEqualTo(ErrorCode.OFFSET_TRIMMED);
     assertThat(DeletedOffsetMessage.findFirstOffset(refusal.message())).isEqualTo(STEP);
     assertThat(operator.getLogs().getFirst().startOffset()).isEqualTo(STEP);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void storesOneBatchBelowATopicThatIsCreatedAfterARestore() {
+    startChain(3);
+    List<MemoryDirectory> backup = createBackup();
+    operator.setAdoptsNodeState(true);
+    restoreBackup(backup);
+    assertRecovery();
+
+    operator.sendRequest(new AdminRequest.DeleteTopic(Operator.TOPIC, false));
+    waitUntil(
+        "the topic exists again", () -> operator.areChainsWhole() && getChain().logId() != LOG_ID);
+
+    for (SimulatedNode member : getMembers()) {
+      LogStore replica = member.getProcess().findReplica(getChain().logId());
+      assertThat(replica.getEndOffset()).isGreaterThan(1000L * Integer.MAX_VALUE);
+      assertThat(replica.getStoredBytes()).isEqualTo(RecordBatch.HEADER_BYTES);
+    }
   }
 
   @RepeatedTest(SEED_COUNT)

@@ -158,13 +158,6 @@ final class ArchiveRestoreCommand {
         throw new CommandException("the archive has no topic '%s'".formatted(name));
       }
     }
-    int logCount =
-        sources.values().stream().mapToInt(source -> source.topic().logIds().size()).sum();
-    if (logCount > RestoredTopic.MAX_TOTAL_LOG_COUNT) {
-      throw new CommandException(
-          "a cluster can be restored with at most %d logs, and the archive has %d; select with --topic"
-              .formatted(RestoredTopic.MAX_TOTAL_LOG_COUNT, logCount));
-    }
     return sources.values();
   }
 

@@ -1,10 +1,10 @@
 package io.chainlog.cli.admin;
 
-import io.chainlog.archive.read.EarlierIds;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.format.StoredTopic;
 import io.chainlog.archive.read.ArchiveVerifier;
 import io.chainlog.archive.read.ArchivedLog;
+import io.chainlog.archive.read.EarlierIds;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archiver.ObjectStores;
@@ -64,7 +64,8 @@ final class ArchiveVerification {
         StoredTopic topic = findTopic(store, name, topicId);
         for (int index = 0; topic != null && index < topic.logCount(); index++) {
           LogLocation location = topic.locateLog(index);
-          verifyLog(location, () -> selection.openLog(store, location), topic.decodeSettings(), null);
+          verifyLog(
+              location, () -> selection.openLog(store, location), topic.decodeSettings(), null);
         }
       }
     }
@@ -82,7 +83,11 @@ final class ArchiveVerification {
       for (ArchivedLogStatus log : archive.logs()) {
         var location = new LogLocation(topic.name(), topic.topicId(), log.log());
         if (log.confirmed()) {
-          verifyLog(location, () -> ArchivedLog.openHistory(store, location, log.historyId()), topic, log);
+          verifyLog(
+              location,
+              () -> ArchivedLog.openHistory(store, location, log.historyId()),
+              topic,
+              log);
         } else {
           printProblem(
               topic.archive().readOnly()
@@ -122,7 +127,10 @@ final class ArchiveVerification {
   }
 
   private void verifyLog(
-      LogLocation location, Supplier<ArchivedLog> opener, TopicDescriptor topic, @Nullable ArchivedLogStatus status) {
+      LogLocation location,
+      Supplier<ArchivedLog> opener,
+      TopicDescriptor topic,
+      @Nullable ArchivedLogStatus status) {
     ArchiveVerifier.Report report;
     var logProblems = new LinkedHashSet<String>();
     try {

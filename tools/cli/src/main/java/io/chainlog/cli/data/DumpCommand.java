@@ -87,7 +87,7 @@ public final class DumpCommand implements Callable<Integer> {
     fields.put("offset", record.frame().offset());
     if (batch != null) {
       fields.put("epoch", batch.getEpoch());
-      fields.put("entries", batch.getEntryCount());
+      fields.put("entries", batch.getEndOffset() - batch.getFirstOffset());
       fields.put("timestamp", batch.getTimestampMs());
     } else if (record.hasDamagedBatch()) {
       fields.put("damaged", true);
