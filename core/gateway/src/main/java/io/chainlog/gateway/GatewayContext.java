@@ -15,6 +15,7 @@ final class GatewayContext {
   final GatewayEnvironment environment;
   final ChainTable table = new ChainTable();
   final Scheduler scheduler;
+  final WritePacer writePacer;
 
   /** The links with buffered requests. */
   final List<Uplink> dirtyLinks = new ArrayList<>();
@@ -40,6 +41,7 @@ final class GatewayContext {
   GatewayContext(GatewayEnvironment environment) {
     this.environment = environment;
     this.scheduler = environment.scheduler();
+    this.writePacer = new WritePacer(environment.coalescingRate(), getNowNanos());
   }
 
   long getNowNanos() {

@@ -56,6 +56,9 @@ public final class GatewayCore {
   /** The logs whose maintenance is still due in the present period. */
   private final ArrayDeque<LogForwarder> unmaintainedLogs = new ArrayDeque<>();
 
+  /** The sender of this iteration's last append. Its consecutive appends count as one read. */
+  private @Nullable ClientConnection lastSender;
+
   private long topicGeneration;
   private boolean haveLinksChanged;
   private boolean haveRoutesChanged;
@@ -106,6 +109,7 @@ public final class GatewayCore {
         context.takeoverCount,
         context.heldBytes,
         nodes.countUnreachableNodes(),
+        context.writePacer.getIntervalNanos(),
         new GatewayLatencies().addDurations(context.latencies));
   }
 
@@ -124,6 +128,10 @@ public final class GatewayCore {
   /** {@code append} is valid only during this call. */
   public void handleAppend(ClientConnection device, AppendView append) {
     context.appendCount++;
+    if (!device.equals(lastSender)) {
+      lastSender = device;
+      context.writePacer.recordDeviceRead();
+    }
     LogForwarder log = findLog(append.getLogId());
     if (log == null) {
       refuseAbsentLog(
@@ -170,6 +178,7 @@ public final class GatewayCore {
 
   /** Applies what has changed, and writes to the links that are due. */
   public void flushOutput() {
+    lastSender = null;
     if (haveLinksChanged) {
       haveLinksChanged = false;
       haveRoutesChanged = true;
@@ -363,6 +372,7 @@ public final class GatewayCore {
   private void handleTick() {
     context.scheduler.schedule(GatewayContext.TICK_NANOS, this::handleTick);
     long nowNanos = context.getNowNanos();
+    context.writePacer.handleTick(nowNanos);
     nodes.handleTick(nowNanos);
     peers.handleTick(nowNanos);
     reads.handleTick(nowNanos);

@@ -9,6 +9,7 @@ package io.chainlog.gateway;
  * @param takeoverCount the routes that have moved a device away from a failed gateway
  * @param heldBytes the memory of the unanswered appends
  * @param unreachableNodeCount the members and standbys without a responsive link
+ * @param writeIntervalNanos that of the {@link WritePacer}
  */
 public record GatewayCounts(
     long appendCount,
@@ -17,4 +18,5 @@ public record GatewayCounts(
     long takeoverCount,
     long heldBytes,
     int unreachableNodeCount,
+    long writeIntervalNanos,
     GatewayLatencies latencies) {}

@@ -152,6 +152,9 @@ final class LogForwarder {
     progressNanos = context.getNowNanos();
     List.copyOf(streams.values()).forEach(this::updateStream);
     sendAppends();
+    if (head != null) {
+      head.getAppendLink().requestFlush();
+    }
   }
 
   /** Called by {@code stream} after it has handled {@code response}. */
@@ -283,8 +286,9 @@ final class LogForwarder {
   }
 
   /** A probe for each ordinary commit would double the packets of a link with few appends. */
-  private static long getLateNanos(NodeLink link) {
-    return Math.clamp(2 * link.getAppendLink().getAnswerNanos(), LATE_NANOS, MAX_LATE_NANOS);
+  private long getLateNanos(NodeLink link) {
+    return context.writePacer.getIntervalNanos()
+        + Math.clamp(2 * link.getAppendLink().getAnswerNanos(), LATE_NANOS, MAX_LATE_NANOS);
   }
 
   /** The head works, so only this gateway's link to it has failed. */

@@ -64,9 +64,9 @@ final class NodeLinks {
 
   void handleTick(long nowNanos) {
     for (NodeLink link : linksByClientAddress.values()) {
-      link.getAppendLink().handleTick(nowNanos);
+      link.getAppendLink().handleTick(linksByClientAddress.size(), nowNanos);
       if (hasReaders) {
-        link.getReadLink().handleTick(nowNanos);
+        link.getReadLink().handleTick(linksByClientAddress.size(), nowNanos);
       }
     }
   }

@@ -13,9 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The registered gateways, and whether this one reaches them. An idle link is probed twice a
- * second, and at once when a device reports that gateway as late. A false suspicion only moves
- * devices.
+ * The registered gateways, and whether this one reaches them. An idle link is probed every 0.5 to 2
+ * s, and at once when a device reports that gateway as late. A false suspicion only moves devices.
  *
  * <p>Moves cost handshakes and resends, so overloaded gateways must not pass their devices around.
  * A delay that most peers share, also because this gateway is the slow one, raises the timeout.
@@ -223,7 +222,7 @@ final class PeerGateways {
     boolean needsComparison = false;
     for (Peer peer : peers) {
       if (peer.link != null) {
-        peer.link.handleTick(nowNanos);
+        peer.link.handleTick(peers.size(), nowNanos);
         long silenceNanos = peer.link.getSilenceNanos();
         needsComparison |=
             silenceNanos >= COMPARISON_NANOS

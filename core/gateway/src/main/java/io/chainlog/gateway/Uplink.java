@@ -24,7 +24,14 @@ final class Uplink {
   private static final Logger LOGGER = LoggerFactory.getLogger(Uplink.class);
   private static final long RECONNECT_BASE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long RECONNECT_MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long IDLE_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MIN_IDLE_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** All idle links of one kind get about 50 probes a second together. */
+  private static final long IDLE_PROBE_NANOS_PER_LINK = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A link with responses needs probes only to renew its credit. */
+  private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   /**
@@ -172,7 +179,12 @@ final class Uplink {
   /** Sends a request at the end of this iteration. */
   void sendRequest(Request request) {
     bufferRequest(request);
-    isFlushDue = true;
+    requestFlush();
+  }
+
+  /** Ends the coalescing of the buffered requests, if there are any. */
+  void requestFlush() {
+    isFlushDue = isDirty;
   }
 
   /** Sends a request that has one response. */
@@ -218,16 +230,7 @@ final class Uplink {
 
   /** Writes unless more appends may be coalesced, and returns whether nothing is buffered. */
   boolean flushIfDue(long nowNanos) {
-    long intervalNanos =
-        bufferedAppends.size() >= EFFICIENT_APPEND_COUNT
-            ? MIN_FLUSH_INTERVAL_NANOS
-            : Math.clamp(answerNanos / 2, MIN_FLUSH_INTERVAL_NANOS, MAX_FLUSH_INTERVAL_NANOS);
-    long delayNanos = flushNanos + intervalNanos - nowNanos;
-    if (isReady
-        && !isFlushDue
-        && unansweredAppendCount > bufferedAppends.size()
-        && bufferedBytes < FLUSH_THRESHOLD_BYTES
-        && delayNanos > 0) {
+    if (isReady && !isFlushDue && nowNanos - flushNanos < computeFlushIntervalNanos()) {
       context.scheduleFlush();
       return false;
     }
@@ -235,6 +238,9 @@ final class Uplink {
       Objects.requireNonNull(connection).link.flush();
       context.flushCount++;
       bufferedAppends.forEach(append -> recordWrite(append, nowNanos));
+    }
+    if (!bufferedAppends.isEmpty()) {
+      context.writePacer.recordLinkWrite();
     }
     if (timedAppendId == 0 && !bufferedAppends.isEmpty()) {
       timedAppendId = lastAppendId;
@@ -246,6 +252,21 @@ final class Uplink {
     bufferedAppends.clear();
     bufferedBytes = 0;
     return true;
+  }
+
+  private long computeFlushIntervalNanos() {
+    boolean isIdle = unansweredAppendCount <= bufferedAppends.size();
+    if (bufferedBytes >= FLUSH_THRESHOLD_BYTES) {
+      return 0;
+    }
+    if (bufferedAppends.size() >= EFFICIENT_APPEND_COUNT) {
+      return isIdle ? 0 : MIN_FLUSH_INTERVAL_NANOS;
+    }
+    return Math.max(
+        context.writePacer.getIntervalNanos(),
+        isIdle
+            ? 0
+            : Math.clamp(answerNanos / 2, MIN_FLUSH_INTERVAL_NANOS, MAX_FLUSH_INTERVAL_NANOS));
   }
 
   private void recordWrite(RelayedAppend append, long nowNanos) {
@@ -280,7 +301,10 @@ final class Uplink {
     }
   }
 
-  void handleTick(long nowNanos) {
+  /** {@code linkCount} is the number of links of the same kind. */
+  void handleTick(int linkCount, long nowNanos) {
+    long idleProbeIntervalNanos =
+        Math.max(MIN_IDLE_PROBE_INTERVAL_NANOS, linkCount * IDLE_PROBE_NANOS_PER_LINK);
     recentDelayNanos -= recentDelayNanos / DELAY_DECAY_DIVISOR;
     if (connection == null) {
       if (nowNanos - reconnectNanos >= 0) {
@@ -292,7 +316,8 @@ final class Uplink {
         lastFailure = "no response";
         closeConnection();
       }
-    } else if (nowNanos - probeNanos >= IDLE_PROBE_INTERVAL_NANOS) {
+    } else if (nowNanos - responseNanos >= idleProbeIntervalNanos
+        || nowNanos - probeNanos >= MAX_PROBE_INTERVAL_NANOS) {
       sendProbe(nowNanos);
     }
   }

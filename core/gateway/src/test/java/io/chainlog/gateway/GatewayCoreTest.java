@@ -102,6 +102,34 @@ class GatewayCoreTest {
   }
 
   @Test
+  void coalescesOnSparseLinksOnlyAboveTheCoalescingRate() {
+    cluster = new ScriptedCluster(150, 1024);
+    var random = new Random(1);
+
+    assertThat(runSparseLoad(random, 4)).as("writes at 4,000 appends/s").isGreaterThan(3800);
+    assertThat(cluster.core.getCounts().writeIntervalNanos()).isZero();
+
+    runSparseLoad(random, 8);
+    assertThat(runSparseLoad(random, 8)).as("writes at 8,000 appends/s").isBetween(3700L, 4300L);
+
+    runSparseLoad(random, 20);
+    assertThat(cluster.core.getCounts().writeIntervalNanos())
+        .isLessThanOrEqualTo(WritePacer.MAX_INTERVAL_NANOS);
+
+    runSparseLoad(random, 1);
+    assertThat(cluster.core.getCounts().writeIntervalNanos()).isZero();
+  }
+
+  @Test
+  void probesManyIdleLinksLessOften() {
+    cluster = new ScriptedCluster(150, 1024);
+    cluster.links.forEach(link -> link.probeCount = 0);
+    cluster.runFor(4000);
+
+    assertThat(cluster.links).allMatch(link -> link.probeCount >= 1 && link.probeCount <= 2);
+  }
+
+  @Test
   void timesEachStageOfAnAppend() {
     submitAppend(device, "first", 0, 10);
     cluster.scheduler.advanceMillis(1);
@@ -173,6 +201,19 @@ class GatewayCoreTest {
     assertThat(devices).allMatch(each -> each.acknowledgedCount == idsPerDevice);
     assertThat(cluster.core.getCounts().heldBytes()).isZero();
     assertThat(cluster.links).hasSize(150).allMatch(link -> link.maxStreamIndex < 50);
+  }
+
+  /** Runs for a second, with one append in each read, and returns the writes to links. */
+  private long runSparseLoad(Random random, int appendsPerMs) {
+    long flushCount = cluster.core.getCounts().flushCount();
+    for (int elapsedMs = 0; elapsedMs < 1000; elapsedMs++) {
+      for (int index = 0; index < appendsPerMs; index++) {
+        submitAppend(new CountingDevice(), "client", random.nextInt(150), 1024);
+      }
+      cluster.runFor(1);
+      cluster.links.forEach(ScriptedCluster.ScriptedLink::acknowledgeAppends);
+    }
+    return cluster.core.getCounts().flushCount() - flushCount;
   }
 
   private void submitAppend(ClientConnection sender, String clientId, int logId, int payloadBytes) {

@@ -41,7 +41,8 @@ final class ScriptedCluster {
                 scheduler,
                 new Random(1),
                 this::openLink,
-                256 << 20));
+                256 << 20,
+                GatewayEnvironment.DEFAULT_COALESCING_RATE));
     core.start();
     startGeneration();
   }

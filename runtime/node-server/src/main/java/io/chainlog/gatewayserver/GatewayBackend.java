@@ -32,7 +32,7 @@ final class GatewayBackend implements ClientBackend {
   private final AdminForwarder adminForwarder;
 
   /** {@code confirmer} may run its actions on any thread. */
-  GatewayBackend(ClientPort port, NodeLoop loop, int loopCount, TableConfirmer confirmer) {
+  GatewayBackend(ClientPort port, NodeLoop loop, GatewayConfig config, TableConfirmer confirmer) {
     this.loop = loop;
     core =
         new GatewayCore(
@@ -47,7 +47,8 @@ final class GatewayBackend implements ClientBackend {
                     new SocketLink(port, loop, peerAddress, /* token= */ "", listener),
                 MemoryBudget.getProcessBudget().maxHeapBytes()
                     / HELD_BYTES_HEAP_DIVISOR
-                    / loopCount));
+                    / config.clientThreadCount(),
+                config.coalescingRate()));
     adminForwarder = new AdminForwarder(port, loop, core.getTable());
     loop.execute(core::start);
   }

@@ -3,6 +3,7 @@ package io.chainlog.gatewayserver;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.gateway.GatewayEnvironment;
 import io.chainlog.kafka.KafkaConfig;
 import io.chainlog.linux.DescriptorTable;
 import io.chainlog.transport.ConnectionLimits;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param kafka null turns off the Kafka listener
  * @param clientThreadCount the number of event loops, each of which has its own links to the nodes
  * @param roundInterval the time between two polls of the sockets under load
+ * @param coalescingRate the reads and writes a second above which a loop delays appends
  */
 public record GatewayConfig(
     String gatewayId,
@@ -32,11 +34,18 @@ public record GatewayConfig(
     SecurityConfig security,
     int maxPayloadBytes,
     int clientThreadCount,
-    Duration roundInterval) {
+    Duration roundInterval,
+    int coalescingRate) {
+  public static final int DEFAULT_COALESCING_RATE = GatewayEnvironment.DEFAULT_COALESCING_RATE;
+
   public GatewayConfig {
     NodeIdentity.checkId("gateway", gatewayId);
     if (controllerAddresses.isEmpty()) {
       throw new IllegalArgumentException("a gateway needs at least one controller address");
+    }
+    if (coalescingRate < 1) {
+      throw new IllegalArgumentException(
+          "coalescing-rate=" + coalescingRate + " must be at least 1");
     }
   }
 

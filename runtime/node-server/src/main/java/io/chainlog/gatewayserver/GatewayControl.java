@@ -51,7 +51,7 @@ final class GatewayControl implements TableFollower.Driver {
           new GatewayBackend(
               port,
               clientLoop,
-              clientLoops.size(),
+              config,
               (successAction, failureAction) ->
                   loop.execute(() -> follower.confirmTable(successAction, failureAction))));
     }

@@ -77,6 +77,10 @@ record GatewayProbe(
         "gateway_unreachable_nodes",
         "Members and standbys that do not answer the gateway.",
         counts.stream().mapToInt(GatewayCounts::unreachableNodeCount).max().orElse(0));
+    metrics.addGauge(
+        "gateway_write_interval_seconds",
+        "Least time between two writes to a node that coalescing-rate requires.",
+        counts.stream().mapToLong(GatewayCounts::writeIntervalNanos).max().orElse(0) / 1e9);
     for (int index = 0; index < samples.size(); index++) {
       metrics.addCounter(
           "gateway_loop_cpu_seconds",

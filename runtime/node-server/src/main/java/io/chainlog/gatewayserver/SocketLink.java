@@ -14,6 +14,7 @@ import io.chainlog.protocol.Response;
 import io.chainlog.protocol.ResponseCodec;
 import io.chainlog.transport.FrameDecoder;
 import io.chainlog.transport.HostPort;
+import io.chainlog.transport.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -31,6 +32,7 @@ final class SocketLink implements Link {
   private final LinkListener listener;
   private final Channel channel;
   private @Nullable ByteBuf output;
+  private boolean carriesAppends;
   private boolean isClosed;
 
   /** An empty {@code token} selects the rights of the gateway's certificate. */
@@ -51,6 +53,10 @@ final class SocketLink implements Link {
   public void sendRequest(Request request) {
     if (isClosed) {
       return;
+    }
+    if (!carriesAppends && request instanceof Request.SelectStream) {
+      carriesAppends = true;
+      Sockets.allowDelayedAcks(channel);
     }
     if (output == null) {
       output = channel.alloc().directBuffer(BUFFER_BYTES);

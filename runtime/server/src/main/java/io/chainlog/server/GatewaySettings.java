@@ -13,6 +13,13 @@ public final class GatewaySettings {
           "DIR",
           "Directory from 'certificate create --gateway'. Turns on TLS and credentials.");
 
+  private static final Setting COALESCING_RATE =
+      new Setting(
+          "coalescing-rate",
+          "N",
+          "Reads and writes a second of one event loop, above which it delays appends by up to 40ms to save packets. Default: "
+              + GatewayConfig.DEFAULT_COALESCING_RATE);
+
   private GatewaySettings() {}
 
   /** Returns empty settings that accept a gateway's keys. */
@@ -37,7 +44,8 @@ public final class GatewaySettings {
             ListenerSettings.KAFKA_ALLOW_ANY_PARTITION,
             ListenerSettings.MAX_PAYLOAD,
             ListenerSettings.CLIENT_THREADS,
-            ListenerSettings.ROUND_INTERVAL),
+            ListenerSettings.ROUND_INTERVAL,
+            COALESCING_RATE),
         "CHAINLOG_GATEWAY_");
   }
 
@@ -55,6 +63,9 @@ public final class GatewaySettings {
         security,
         listeners.readMaxPayloadBytes(),
         listeners.readClientThreadCount().orElseGet(GatewayConfig::getDefaultClientThreadCount),
-        listeners.readRoundInterval());
+        listeners.readRoundInterval(),
+        settings
+            .findValue(COALESCING_RATE, Settings::parseInteger)
+            .orElse(GatewayConfig.DEFAULT_COALESCING_RATE));
   }
 }

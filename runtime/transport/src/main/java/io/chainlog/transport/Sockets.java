@@ -140,6 +140,14 @@ public final class Sockets {
   }
 
   /**
+   * Lets a TCP ACK on a connection to a peer port wait 40 ms for data to carry it. The kernel keeps
+   * that delay below the socket's least retransmission timeout. Both ends must call this.
+   */
+  public static void allowDelayedAcks(Channel channel) {
+    RetransmissionTimeouts.setMinimum(channel, RetransmissionTimeouts.CLIENT_LINK_MINIMUM_MS);
+  }
+
+  /**
    * Moves a connection to {@code loop}, and runs {@code action} there before its next read unless
    * it has closed.
    */

@@ -113,7 +113,9 @@ public final class Simulation {
 
     if (hasGateways) {
       // The smallest limits refuse a burst of appends.
-      cluster.setGatewayHeldBytes(loop.drawLogUniform(8 << 10, 8 << 20));
+      long heldBytes = loop.drawLogUniform(8 << 10, 8 << 20);
+      cluster.setGatewayHeldBytes(heldBytes);
+      cluster.setGatewayCoalescingRate((int) (heldBytes >> 12));
       for (int count = loop.getRandom().nextInt(1, 4); count > 0; count--) {
         cluster.addGateway();
       }

@@ -10,6 +10,7 @@ import io.chainlog.replication.ClientConnection;
 import io.chainlog.replication.DeclaredEpochs;
 import io.chainlog.replication.DroppedAppends;
 import io.chainlog.replication.ForwardedStreams;
+import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.Permissions;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -61,6 +62,9 @@ final class ClientChannel implements ClientConnection {
   private long heldOffset;
 
   private long pacerWindowNanos;
+
+  /** Only a gateway's link has one. */
+  private @Nullable AcknowledgementCoalescer coalescer;
 
   /** Responses with entries, and those behind them, until {@link ReaderOutput} schedules them. */
   private final ArrayDeque<Response> deferredResponses = new ArrayDeque<>(0);
@@ -159,7 +163,31 @@ final class ClientChannel implements ClientConnection {
     return channel.isActive() ? channel.bytesBeforeWritable() : 0;
   }
 
+  void enableCoalescing() {
+    if (coalescer == null) {
+      Sockets.allowDelayedAcks(channel);
+      coalescer =
+          new AcknowledgementCoalescer(
+              channel.eventLoop(),
+              answer ->
+                  writeAcknowledgement(
+                      answer.correlationId(), answer.requestId(), answer.offset()));
+    }
+  }
+
+  @Nullable AcknowledgementCoalescer findCoalescer() {
+    return coalescer;
+  }
+
   void encodeAcknowledgement(int correlationId, long requestId, long offset) {
+    if (coalescer == null) {
+      writeAcknowledgement(correlationId, requestId, offset);
+    } else {
+      coalescer.sendAcknowledgement(correlationId, requestId, offset);
+    }
+  }
+
+  private void writeAcknowledgement(int correlationId, long requestId, long offset) {
     if (idleSocket == null && output == null) {
       idleSocket = DirectSender.findIdleSocket(channel);
     }
@@ -243,6 +271,9 @@ final class ClientChannel implements ClientConnection {
   }
 
   private void encodeResponse(Response response, int batchBytes) {
+    if (coalescer != null) {
+      coalescer.sendHeldAnswers();
+    }
     if (response instanceof Response.Refused refusal) {
       loop.recordRefusal(refusal.code());
     }

@@ -77,6 +77,10 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
   /** Unlike the superclass, requests no further read while reading is paused. */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    AcknowledgementCoalescer coalescer = client.findCoalescer();
+    if (coalescer != null) {
+      coalescer.finishRead();
+    }
     discardSomeReadBytes();
     ByteBuf partialFrame = internalBuffer();
     // The start of a frame must not keep a large read buffer on each connection.
@@ -139,6 +143,9 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
     if (request instanceof Request.Hello) {
       throw new MalformedDataException("Hello must be only the first request");
     }
+    if (request instanceof Request.SelectStream) {
+      client.enableCoalescing();
+    }
     loop.submitRequest(client, request, frameBytes);
     return true;
   }
@@ -162,6 +169,10 @@ final class RequestDecoder extends ByteToMessageDecoder implements InputBudget.R
     }
     int correlationId = input.getInt(input.readerIndex() + FrameFormat.CORRELATION_ID_INDEX);
     int logId = input.getInt(input.readerIndex() + RequestCodec.APPEND_LOG_ID_INDEX);
+    AcknowledgementCoalescer coalescer = client.findCoalescer();
+    if (coalescer != null) {
+      coalescer.recordAppend(correlationId);
+    }
     Response.Refused refusal;
     if (frameBytes > RequestChunk.CAPACITY_BYTES) {
       var append = (Request.Append) RequestCodec.decodeRequest(input, frameBytes);

@@ -126,7 +126,8 @@ final class WarmUpCluster implements AutoCloseable {
             gatewaySecurity,
             NodeConfig.DEFAULT_MAX_PAYLOAD_BYTES,
             /* clientThreadCount= */ 1,
-            NodeConfig.DEFAULT_ROUND_INTERVAL);
+            NodeConfig.DEFAULT_ROUND_INTERVAL,
+            GatewayConfig.DEFAULT_COALESCING_RATE);
     gateway = GatewayServer.startServer(config, NodeInstrumentation.NONE);
     return config.clientAddress().advertised().toString();
   }

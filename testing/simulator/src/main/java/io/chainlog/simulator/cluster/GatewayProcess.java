@@ -58,7 +58,8 @@ public final class GatewayProcess implements TableFollower.Driver {
                 runtime,
                 loop.getRandom(),
                 this::openLink,
-                cluster.getGatewayHeldBytes()));
+                cluster.getGatewayHeldBytes(),
+                cluster.getGatewayCoalescingRate()));
     runtime.setFlushHandler(this::flushOutput);
     runtime.schedule(
         0,

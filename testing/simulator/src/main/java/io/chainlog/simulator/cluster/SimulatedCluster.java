@@ -6,6 +6,7 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.TableUpdate;
+import io.chainlog.gateway.GatewayEnvironment;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.health.FailureTimeouts;
 import io.chainlog.simulator.invariant.InvariantChecker;
@@ -50,6 +51,7 @@ public final class SimulatedCluster {
   private ClusterShape shape;
   private long tableVersion;
   private long gatewayHeldBytes = 64 << 20;
+  private int gatewayCoalescingRate = GatewayEnvironment.DEFAULT_COALESCING_RATE;
   private final Map<String, Integer> coreCounts = new HashMap<>();
   private @Nullable CostModel costModel;
   private @Nullable StorageOptions storageOptions;
@@ -128,6 +130,14 @@ public final class SimulatedCluster {
   /** Sets the memory for appends in the gateway processes that start afterwards. */
   public void setGatewayHeldBytes(long byteCount) {
     gatewayHeldBytes = byteCount;
+  }
+
+  public void setGatewayCoalescingRate(int ratePerSecond) {
+    gatewayCoalescingRate = ratePerSecond;
+  }
+
+  int getGatewayCoalescingRate() {
+    return gatewayCoalescingRate;
   }
 
   long getGatewayHeldBytes() {
