@@ -11,4 +11,4 @@
   - The ranges in the manifest. Every page repeats it, so the list needs a bound, and merged ranges would hide surviving entries.
   - A flag in the controllers' table. It needs a new request and state, and a restore of the table could apply it to another loss.
 - **Kafka:** A fetch passes a lost end by the gaps in the log's range, which lists none inside the snapshot. It would have retried for ever, so it now continues after the failed read.
-- **Tests:** `LogCompactorTest` checks that every offset is either read or reported, over 300 rounds with random losses of pages. `CompactionIT` runs both kinds of loss through a Kafka consumer, the command line and HTTP.
+- **Tests:** `LogCompactorTest` checks that every offset is either read or reported, over 300 rounds with random losses of pages. `CompactionScenarioTest` does so with competing compactors, and catches the mutation `forget-lost-pages`. `CompactionIT` runs both kinds of loss through a Kafka consumer, the command line and HTTP.

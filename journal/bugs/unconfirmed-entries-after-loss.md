@@ -28,3 +28,12 @@ Offsets are no longer used again; see [offset-reservations](../offset-reservatio
 - **Test:** `KafkaIT.movesBackAConsumerThatHasOnlyLoadedItsOffset`, `acceptsOnlyCommitsOfTheNewHistoryAfterADataLoss`, `listsNoOffsetOfAnAbandonedHistory`, `refusesACommitWithAnEpochThatTheLogNeverHad`, `returnsALeaderEpochForTheOffsetOfANativeSubscription` and `KafkaProtocolIT.givesALeaderEpochToRecordsThatAnotherNodeHasServed`. Seen to fail without the fix. `KafkaIT.movesBackAConsumerWhosePositionHasNoLeaderEpoch` is expected to fail.
 - **Rerun:** The scripts of leads-13 and leads-18 pass.
 - **Cost:** One more read for each commit that has an epoch and each fetched offset that has none, and a header in each checkpoint that is saved by offset.
+
+## A second look at the proof
+
+It holds for today's protocol only, so this case is open, not unfixable. Nothing below is built.
+
+- **Extent:** A chain keeps all that its head has, so only a survivor that was ahead of a later head can have replaced entries: a former head, or a member that a recovery did not hear.
+- **A fix exists:** A new head reports the offset of its marker, and admits nothing until the controllers have committed it. `accept-data-loss` then keeps the survivor's entries below that offset, and truncates the others, which never committed.
+  Every change of head would wait for one more Raft commit and poll, which can overlap the lease wait only after a silent failure. The table needs these offsets for as long as a former member holds a replica, and an adoption would still lack them.
+- **Rejected:** Appending the doubtful entries again after the gap. No offset then has two entries, but an acknowledged request has two offsets.

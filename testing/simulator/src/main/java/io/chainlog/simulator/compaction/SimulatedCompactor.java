@@ -20,6 +20,7 @@ import io.chainlog.protocol.Request;
 import io.chainlog.simulator.archive.Coroutine;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.invariant.ReferenceLog;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.workload.ClientMachine;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,7 @@ final class SimulatedCompactor implements CompactionClient {
 
   private final EventLoop loop;
   private final Operator operator;
+  private final ReferenceLog snapshotLog;
   private final ClientCore client;
   private final LogCompactor compactor;
   private final Coroutine coroutine = new Coroutine();
@@ -39,6 +41,8 @@ final class SimulatedCompactor implements CompactionClient {
   SimulatedCompactor(SimulatedCluster cluster, Operator operator, String name) {
     this.loop = cluster.getLoop();
     this.operator = operator;
+    snapshotLog =
+        cluster.getChecker().getLog(cluster.getChains().get(cluster.getShape().logCount()).logId());
     client = new ClientMachine(cluster, name, ClientOptions.UNLIMITED_TIMEOUT).createClient(name);
     compactor =
         new LogCompactor(
@@ -82,8 +86,8 @@ final class SimulatedCompactor implements CompactionClient {
   private void runStep(TopicDescriptor topic) {
     LogCompactor.Step step = compactor.runStep(topic, 0, compactor.fetchRevision());
     loop.writeTrace(() -> "COMPACTOR " + step);
-    if (step == LogCompactor.Step.RECOVERED_SNAPSHOT) {
-      throw new AssertionError("a snapshot is damaged, although no loss was accepted");
+    if (step == LogCompactor.Step.RECOVERED_SNAPSHOT && !snapshotLog.hasDestroyedRanges()) {
+      throw new AssertionError("a snapshot is damaged, although no fault destroyed a page");
     }
   }
 

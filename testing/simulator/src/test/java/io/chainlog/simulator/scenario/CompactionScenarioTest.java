@@ -6,18 +6,25 @@ import io.chainlog.client.ClientOptions;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.ReadResult;
+import io.chainlog.client.snapshot.CompactedLogReader;
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.TopicConfig;
 import io.chainlog.protocol.CompactedOffsetMessage;
+import io.chainlog.protocol.LostRangeMessage;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.RecoveryCheck;
 import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.simulator.cluster.NodeProcess;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.compaction.CompactionWorkload;
 import io.chainlog.simulator.compaction.RestoringReader;
 import io.chainlog.simulator.fault.FaultInjector;
+import io.chainlog.simulator.invariant.ReferenceLog;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.workload.ClientMachine;
 import io.chainlog.simulator.workload.WireClient;
@@ -30,6 +37,7 @@ import org.junit.jupiter.api.RepeatedTest;
 /** A compacted log with three competing compactors. Every reader is checked against P9. */
 final class CompactionScenarioTest extends Scenario {
   private static final int FAULT_SEED_COUNT = 40;
+  private static final int UNIQUE_KEY_COUNT = 20;
 
   private CompactionWorkload workload;
 
@@ -116,11 +124,64 @@ final class CompactionScenarioTest extends Scenario {
     waitUntil("the tombstone is removed", () -> readLog() == 2);
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void reportsEveryOffsetOfLostPagesAfterFurtherCompactions() {
+    startTopic(ClusterShape.createSingleLogShape(3), 60_000);
+    appendUniqueKeys();
+    workload.startCompactors();
+    waitUntilCompacted();
+
+    destroyBatchOfSnapshot();
+    appendUniqueKeys();
+    waitUntilCompacted();
+
+    CompactedLogReader reader = createReader();
+    long lostCount = 0;
+    for (long offset = 0; offset < log.getCommitOffset(); ) {
+      var read = reader.readEntries(new LogName(Operator.TOPIC, 0), offset, 1);
+      waitUntil("the read has ended", read::isDone);
+      if (read.isCompletedExceptionally()) {
+        String message = read.exceptionNow().getMessage();
+        assertThat(LostRangeMessage.parseFirstOffset(message)).isEqualTo(offset);
+        lostCount += LostRangeMessage.parseNextOffset(message) - offset;
+        offset = LostRangeMessage.parseNextOffset(message);
+      } else {
+        assertThat(read.join().entries().getFirst().getOffset()).isEqualTo(offset++);
+      }
+    }
+    assertThat(lostCount).isBetween(1L, UNIQUE_KEY_COUNT - 1L);
+  }
+
+  private void appendUniqueKeys() {
+    for (int index = 0; index < UNIQUE_KEY_COUNT; index++) {
+      appendAndWait("key-" + log.getCommitOffset(), new byte[500]);
+    }
+  }
+
+  /** Discards the first pages on every member, and accepts their loss. */
+  private void destroyBatchOfSnapshot() {
+    ChainConfiguration chain = cluster.getChains().getLast();
+    ReferenceLog pages = cluster.getChecker().getLog(chain.logId());
+    RecordBatch batch = pages.getEntry(chain.trimOffset()).batch();
+    var lost = new OffsetRange(batch.getFirstOffset(), batch.getEndOffset());
+    pages.recordDestruction(List.of(lost));
+    for (SimulatedNode member : cluster.getMembers(chain)) {
+      NodeProcess process = member.getProcess();
+      process.submitTask(() -> process.findReplica(chain.logId()).discardRange(lost));
+    }
+    operator.setRevertsMaintenance(true);
+    waitUntil("the loss is accepted", () -> !pages.getLostRanges().isEmpty());
+  }
+
+  private CompactedLogReader createReader() {
+    return new ClientMachine(cluster, "reader", ClientOptions.UNLIMITED_TIMEOUT)
+        .createClient("reader")
+        .getCompactedReader();
+  }
+
   private List<Long> readSnapshotOffsets() {
     CompletableFuture<ReadResult> result =
-        new ClientMachine(cluster, "reader", ClientOptions.UNLIMITED_TIMEOUT)
-            .createClient("reader")
-            .getCompactedReader()
+        createReader()
             .readSnapshot(
                 new LogName(Operator.TOPIC, 0),
                 new CompactedOffsetMessage(0, log.getTrimOffset()),
