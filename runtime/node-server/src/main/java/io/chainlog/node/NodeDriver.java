@@ -35,6 +35,7 @@ import io.chainlog.transport.security.CredentialClock;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 
 /** Connects a {@link NodeCore} to the sockets of its clients, peers and controllers. */
 final class NodeDriver implements NodeEnvironment {
@@ -151,8 +152,8 @@ final class NodeDriver implements NodeEnvironment {
   }
 
   @Override
-  public long getChainBacklogNanos() {
-    return peerSender.getBacklogNanos();
+  public long getChainBacklogNanos(Predicate<String> isMember) {
+    return peerSender.getBacklogNanos(isMember);
   }
 
   @Override

@@ -24,6 +24,7 @@ import io.chainlog.replication.schedule.FollowerBudget;
 import io.chainlog.replication.schedule.WorkScheduler;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
+import java.util.stream.Stream;
 
 /**
  * Creates and connects a node's shared parts. A {@link Replica} passes each of its own parts those
@@ -65,7 +66,8 @@ final class NodeComponents implements PeerMessenger {
     this.environment = environment;
     this.poller = poller;
     this.memoryLimits = new MemoryLimits(environment.getMaxHeapBytes());
-    this.workScheduler = new WorkScheduler(scheduler, environment::getChainBacklogNanos);
+    this.workScheduler =
+        new WorkScheduler(scheduler, () -> environment.getChainBacklogNanos(this::sharesChain));
     this.followerBudget =
         new FollowerBudget(
             memoryLimits.getFollowerBytes(),
@@ -86,6 +88,14 @@ final class NodeComponents implements PeerMessenger {
     this.bulkPacer = new BulkPacer(scheduler);
     this.archiveSource =
         environment.createArchiveSource(scheduler, memoryLimits.getArchiveReadBytes());
+  }
+
+  /** No append waits for the link to a removed member, however long a slow one is backlogged. */
+  private boolean sharesChain(String nodeId) {
+    return store.getLogs().stream()
+        .map(log -> table.findChain(log.getLogId()))
+        .flatMap(chain -> chain == null ? Stream.empty() : chain.members().stream())
+        .anyMatch(member -> member.identity().nodeId().equals(nodeId));
   }
 
   @Override

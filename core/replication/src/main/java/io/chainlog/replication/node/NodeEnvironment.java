@@ -12,6 +12,7 @@ import io.chainlog.protocol.Scheduler;
 import io.chainlog.replication.MemoryLimits;
 import io.chainlog.replication.health.FailureTimeouts;
 import java.time.Duration;
+import java.util.function.Predicate;
 
 /** The outputs of a {@link NodeCore}. No method blocks or calls back into it. */
 public interface NodeEnvironment {
@@ -31,10 +32,10 @@ public interface NodeEnvironment {
   boolean isPeerWritable(NodeIdentity target, Purpose purpose);
 
   /**
-   * Returns the longest time for which a connection to a peer, other than for copies, has had
-   * unsent bytes.
+   * Returns the longest time for which a connection to a member, other than for copies, has had
+   * unsent bytes. {@code isMember} gets only the node ids of backlogged connections.
    */
-  default long getChainBacklogNanos() {
+  default long getChainBacklogNanos(Predicate<String> isMember) {
     return 0;
   }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The outgoing connections to other nodes. Its methods run on the core loop. */
@@ -56,9 +57,10 @@ public final class PeerSender {
     return link == null || link.getQueuedBytes() < SOFT_LIMIT_BYTES;
   }
 
-  public long getBacklogNanos() {
+  public long getBacklogNanos(Predicate<String> isMember) {
     return links.values().stream()
         .flatMap(List::stream)
+        .filter(link -> link.getBacklogNanos() > 0 && isMember.test(link.getTarget().nodeId()))
         .mapToLong(PeerLink::getBacklogNanos)
         .max()
         .orElse(0);

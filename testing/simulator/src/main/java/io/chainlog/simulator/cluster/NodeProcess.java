@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -219,8 +220,10 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
   }
 
   @Override
-  public long getChainBacklogNanos() {
-    return peerChannels.values().stream()
+  public long getChainBacklogNanos(Predicate<String> isMember) {
+    return peerChannels.keySet().stream()
+        .filter(isMember)
+        .map(this::getChannels)
         .mapToLong(
             channels ->
                 Math.max(
