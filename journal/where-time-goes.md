@@ -9,3 +9,55 @@ One 32-core machine cannot carry the main job through gateways with TLS, and its
 3. What does the released code measure at full size?
 
 Each needs the size that it names. Eleven small machines first test the measuring scripts and give the unloaded cost of a hop and a sync.
+
+## Method
+
+Every machine sampled its processor time, packets and disk four times a second. Nodes and gateways export the time that each append spends in each of their stages; the means add up, and the
+network's part is the remainder. A *load machine* runs 1/56 of the devices, so its figures show which devices were last. All traffic passes through a tunnel process on each machine.
+*Steal* is time in which a processor had work and its host ran something else.
+
+The limit is measured, without chainlog: `measure_floor.py` sends 1 KiB over five hops with one sync. On six idle groups of the run's nodes, its median was 6.3, 7.8, 8.1, 13.4, 17.5 and 20.0 ms.
+That is 10.7 at the median, or about 2 ms a hop. A gateway adds two hops, so **an append needs 15 ms on these machines**. In a data centre with hops of 0.1 ms it would need 1 to 2.
+
+## The main job before this work, `36948923`
+
+400,000 appends/s of 1 KiB from 20,000 devices to 64 logs, routed by parcel, with TLS and three synced copies: 80 nodes of 6 cores, 72 gateways of 4, 5 controllers of 2 and 56 load machines of 4.
+One run. Hosts were busy: 167 of 213 machines lost over a core for a second. All 47 million appends were acknowledged, and 55 of 56 shards finished their check, without a violation.
+
+| | Measured | Limit, and how it was counted |
+| --- | --- | --- |
+| **An append**, ms: median; mean; slowest 1% | 45; 54; over 181 | 15: seven hops and a sync |
+| Generator late | 1.7 | 0 |
+| Device to gateway and back, with the client's threads | 14.7 | 4: two hops |
+| In the gateway: coalescing; response | 5.7; 1.7 | 0.1 |
+| Gateway to head and back | 9.0 | 4: two hops |
+| In the head: read and seal; response | 2.1; 0.6 | 0.1 |
+| The head's sync, and the rest of the chain | 2.9 + 15.9 | 7: three hops and a sync |
+| **Worst append by load machine**, ms: half; 90%; last | | |
+| No fault | 602; 647; 737 | 12 to 57: the floor's worst in 4 s |
+| A middle pauses for 200 ms | 338; 410; 713 | About 60: a timeout of twice the floor's p99, and an append |
+| The busiest head freezes | 872; 913; 1,049 (565 in its first 0.5 s) | About 80: the same, and a Raft round with its push |
+| A gateway freezes | 303; 403; 1,065 | About 80 |
+| All devices reconnect | 676; 1,057; 1,991 | About 120: 357 handshakes of 1 ms on four cores, and ten hops |
+| **Share of processor time**, %: computing; sending; idle for disk; idle; stolen | | |
+| Nodes | 13; 21; 5; 46; 14. Disks had a request 58% of the time | |
+| Gateways | 12; 24; 0; 47; 18 | |
+| Load machines | 31; 27; 0; 28; 14 | |
+| **Highest rate** | 750,000/s held, at a median of 69 ms. Readers fell behind from 500,000 | About 1,000,000: a gateway's tunnel is full at 27,000 packets a second |
+
+*Computing* is the JVM with its system calls. *Sending* is the tunnel and the kernel's work outside the JVM.
+
+**Why the last were last.** Slower machines: the six load machines with most steal had 40% of the slowest 1%, and a machine's steal and p99 correlate at 0.6. Waits that all load machines saw together belong to
+single logs whose member lost two or three cores, and to the reconfigurations that followed: 318 epochs in 120 s, nearly all for steal. More work explains only the late readers, on busy logs.
+
+**Machines mostly waited, and they waited for wake-ups.** No thread was more than 60% busy. A hop costs 2 ms because a sleeping processor must first get its host's attention, and 5 to 7 under load.
+So the work went to coordination: fewer packets and wake-ups, and no reconfiguration that gains nothing.
+
+| Find | Evidence |
+| --- | --- |
+| Each direction between two nodes had its own connection | 1,995 bare ACKs for 2,708 data packets on a node's outgoing connections |
+| Probes outnumbered batches | 103,000 probes and replies a second, and 79,000 `Replicate` |
+| Steal shortened healthy chains and started copies | Many of the 318 epochs, often reversed within seconds |
+| Gateways took over devices without a fault | 460 a second |
+| The controller leader was nearly saturated | 82% of a core for 1,800 polls a second |
+| [Late readers were throttled below the append rate](late-readers.md) | 20 s behind at 750,000/s |
