@@ -1,10 +1,50 @@
-# Independent checks of sites, placement, restarts, quotas and the archive
+# Independent checks
+
+A model that wrote none of the product's code listed the promises of the requirements and the manual, recorded real clients on real processes during faults, and checked the records.
+The two earlier rounds, at the end of this page, kept their scripts outside the repository, and those are lost. So the third round extended `testing/audit`, and anyone can repeat it:
+
+```sh
+./mvnw -Dquick -DskipTests package
+MINIO_SERVER=... testing/audit/run suite --tarball tools/distribution/target/chainlog-1.2.0.tar.gz
+```
+
+## The promises of 1.2.0
+
+Every scenario runs the checks of P1 to P8. The clients are raw native ones, HTTP, the command line and the Java library, and in most scenarios Kafka's Java client.
+
+| Source | Promise | Scenario and check |
+| --- | --- | --- |
+| Requirements, P1 | An acknowledged append keeps one offset while a member survives | All: `check_acknowledged_entries`; for library and Kafka events, `check_events_are_stored_once` |
+| P2 | A request occupies at most one offset; a retry gets it, or `REQUEST_ID_REUSED` or `REQUEST_EXPIRED` only where that is true | All: `check_deduplication`, with retries of any age, shuffled ids and conflicting payloads |
+| P3 | No gaps, all readers agree, and a subscription neither skips nor repeats | All: `check_readers_agree`, `check_kafka_reads` |
+| P4 | Reads and queries are current and committed | All: `check_reads_are_current`, also on paused and cut-off nodes |
+| P5 | No false acknowledgement; a refused append is never stored | All: `check_false_outcomes`. Outages in `processes`, `network`, `gateways` and `sites` |
+| P6 | One head | All: `check_single_head`, one admitting node for each epoch. Leases are not observable. |
+| P7 | A client's order is kept; an abandoned append commits before later ones or never | All: `check_client_order`. The second half is not checked in `upgrade`. |
+| P8 | An old or empty disk catches up first | `processes`; the final read of each member in all: `check_final_replicas` |
+| Availability | Chains become whole without an operator; appends continue while one node is faulty | All: 45 s after each fault. `starvation`, `sites` and `archive` also during one |
+| gateways.md | The guarantees are unchanged; native clients leave a killed, paused or cut-off gateway | `gateways`: all checks, with a writer that has the same appends at several gateways; a new append within 10 s |
+| security.md | A limited gateway certificate reaches no other topic | `gateways`: an append and two reads with a full credential are refused, and the topic stays empty |
+| operations.md | The upgrade rolls, rolls back and is finalized only when all servers run it; the previous release then exits | `upgrade` |
+| sites.md | The loss of a site loses nothing and needs no operator; no epoch commits in one site; replicas return | `sites`: `check_sites`; appends within 30 s of an outage; a member in each site within 60 s |
+| archive.md | No trim before the upload; trimmed offsets and ids are served; archivers and the store may fail; it is readable without a cluster | `archive`: the history records no trim, so every unserved offset is a violation; `archive verify`; `read --archive` |
+| restore.md | Archived entries keep their offsets; no offset is assigned again; a retry gets its offset, or one after the gap | `archive`: `check_restore`, through the cluster and from the resumed archive |
+| kafka.md, cli.md | A trim is exact in every interface from each member's next poll | `trims`: `check_exact_trims` |
+| kafka.md | A fetch that was read ahead equals the log, also after a failover or trim; `chainlog-request` names the request | All with Kafka: consumers with fetches of 8 KiB and pauses of up to 2 s |
+| kafka.md | Groups lose no record, and committed offsets are current | `testing/kafka-history`, with librdkafka too |
+| P9 | Only replaced entries and expired tombstones are removed; a reader of a value gets its tombstone | `compaction`: `check_keyed_scans`, over HTTP and Kafka |
+| java-client.md | A disk queue appends each event once and in order, and has synced it when `enqueueEvent` returns | All: kills and backups. `queue`: eight threads, and `check_syncs` on a trace of the system calls |
+| java-client.md | A checkpoint returns its last save, and a stale save is refused | All: `check_checkpoints` |
+| quotas.md, placement.md, devices.md, controllers.md | Quotas, moves, the Python outbox, adoptions, `archive expire`, `--until` and drills | Only the earlier rounds |
+| Others | Latency targets, a server's power loss, wrong clocks, full disks, accepted losses, damaged archive objects, `compact,delete`, revocations | **Not checked independently.** The simulator, the system tests and the benchmark cover them. |
+
+## The first two rounds
 
 These mechanisms had only been checked by their authors' tests. A model that wrote none of the code listed the documented promises,
 recorded its own clients on real processes during faults, and checked the records with its own checker. It found no violation.
 The scripts are not in this repository.
 
-## The promises
+### The promises
 
 | Source | Promise | Checked by |
 | --- | --- | --- |
@@ -25,7 +65,7 @@ The scripts are not in this repository.
 | archive.md | No trim before the upload; archivers may be doubled, paused and killed; trimmed offsets and request ids are served; appends continue without the store; `log trim` beyond the archive is refused; it is readable without a cluster | Status; the history; `archive verify`; `read --archive` after all servers were killed |
 | archive.md | Damaged objects, recovery of lost entries, conflicting histories, search by key or time | **Not checked** |
 
-## Method
+### Method
 
 Each scenario has its own network namespace. Java clients, librdkafka and HTTP clients append 1 KB entries, at 150 to 300 a second in all and mostly to one log.
 Only the scenario for quotas has TLS, gateways and the default `failure-timeout`. The others use `oversubscribed` and 200 ms. Disks are synced, and no fault drops unsynced writes.
@@ -39,12 +79,12 @@ A scenario passes only if status, metrics or counters show that each of its mech
 | Quotas: 4 nodes, 2 gateways | Two credentials exceed 200 kB/s: one with Java clients, and one with HTTP and Kafka. Java and HTTP send both directly and through gateways. Then 200 client ids flood without a quota. Heads and gateways are killed and paused in both parts. |
 | Archive: MinIO, 2 archivers, retention of 200 kB | Each archiver is paused, and one is killed with a head. MinIO is killed during a failover and a replay, and paused while a member loses its directory. |
 
-## The checker detects violations
+### The checker detects violations
 
 - After each passing run, it plants 11 kinds of violation in copies of that history, and must report each.
 - The scenario for sites fails with `--min-sites 1`: it reported 1,520 acknowledgements while one site was alone, and active epochs in one site. After that site was deleted, no log resumed.
 
-## Results
+### Results
 
 Two full runs on 9eccdc42, on 9 cores of a shared machine, took under 4.5 minutes each. Each scenario also passed on 9087b810. Both runs paused the middle beside the shared standby; a third run of that scenario killed the head, and passed.
 
@@ -56,7 +96,7 @@ Two full runs on 9eccdc42, on 9 cores of a shared machine, took under 4.5 minute
 | Quotas | 14,856; 18,681 | 998; 982 | 0.97 to 1.02 times the quota without faults, and 1.01 to 1.18 across two failovers; 584 and 1,098 `OVERLOADED` refusals |
 | Archive | 7,964; 6,595 | 904; 716 | 7,579 and 6,211 entries were trimmed and read back; status showed the store's failure |
 
-## Observations and failed attempts
+### Observations and failed attempts
 
 - With the 20 JVMs of the sites on three saturated cores, appends once waited 7.9 s after the leader's site was cut off: the next leader committed nothing for 2 s and stepped down.
   On six cores, the waits after a site's fault were at most 2.2 s. On three cores, Java readers of one run took most bytes from other sites, probably because they avoid a member that was late.
@@ -65,7 +105,7 @@ Two full runs on 9eccdc42, on 9 cores of a shared machine, took under 4.5 minute
 - No shared standby appeared while the nodes were 39% idle, as documented. The scenario now starts most clients after it has one.
 - A read from a named member retries until its timeout if the balancer has just moved that replica. The checker skips such a member if an epoch confirms the move.
 
-## Restores, compaction, Python devices and adoptions
+### Restores, compaction, Python devices and adoptions
 
 A second model that wrote none of the code checked these on 1b94a801 and 0b269059, on three to six cores of a shared machine. It found no lost, repeated or changed entry.
 Each scenario but the last has a checker of its own, which must report violations that are planted in copies of the record: 25 kinds in all.

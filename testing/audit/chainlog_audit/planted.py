@@ -122,7 +122,7 @@ def _skip_kafka_record(model: LogModel) -> Changes:
 
 
 def _serve_trimmed_entry(model: LogModel) -> Changes:
-    for trim in model.history.trims:
+    for trim in (trim for trim in model.history.trims if trim.log == model.log):
         read = replace(_create_read(model, trim.offset - 1, FOREIGN_ENTRY), start=trim.time + 0.001)
         yield {"reads": [read, *model.reads]}
 

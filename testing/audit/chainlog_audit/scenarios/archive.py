@@ -18,7 +18,8 @@ from .base import Faults, Scenario, ScenarioError, ScenarioOptions
 STORE_PORT = 9000
 BUCKET = "archive"
 URL = f"s3://{BUCKET}/audit"
-RETENTION_MS = 3000
+# An age limit would be suspended after an outage of the controllers.
+RETENTION_BYTES = 50_000
 # For each log, of both the whole log and its end, which the archive lacks.
 RETRY_COUNT = 20
 
@@ -64,7 +65,7 @@ class ArchiveScenario(Scenario):
         topic = self.session.topic
         await self._store.wait_until_listening(60)
         await self.run_chainlog("topic", "set-archive", topic, URL, "--yes")
-        limits = {"retention_bytes": 0, "retention_ms": RETENTION_MS}
+        limits = {"retention_bytes": RETENTION_BYTES, "retention_ms": 0}
         await self.session.apply_change(type="SetRetention", topic=topic, preview=False, **limits)
         self.cluster.processes += self._archivers
         self.cluster.start_processes()

@@ -35,7 +35,7 @@ class TrimScenario(Scenario):
     def count_evidence(self) -> dict[str, int]:
         return super().count_evidence() | {
             "trims inside a batch": len(self.history.trims),
-            "Kafka positions that were trimmed or starts above 0": sum(
+            "trims that Kafka consumers saw": sum(
                 query.node == "Kafka" and query.kind == "start" and query.value > 0
                 for query in self.history.queries
             ),
