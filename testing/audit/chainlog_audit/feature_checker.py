@@ -59,17 +59,20 @@ def check_sites(model: LogModel) -> Iterator[str]:
 
 
 def check_restore(model: LogModel) -> Iterator[str]:
-    """`model` describes the destroyed cluster."""
+    """`model` describes the log before its loss."""
     former_end_offset = model.final_end_offset or 0
     for restore in (restore for restore in model.history.restores if restore.log == model.log):
         kept_count = sum(offset < former_end_offset for offset in restore.entries)
-        for offset in range(max(kept_count, restore.archived_offset)):
+        for offset in range(max(kept_count, restore.kept_offset)):
             entry = restore.entries.get(offset)
             if entry != model.entries[offset]:
                 yield f"offset {offset} holds {entry} instead of {model.entries[offset]}"
         for request, count in Counter(entry[:2] for entry in restore.entries.values()).items():
             if count > 1:
                 yield f"{request} is at {count} offsets"
+        if restore.kafka_offsets != list(restore.entries):
+            offsets = sorted(restore.entries.keys() ^ restore.kafka_offsets)
+            yield f"a Kafka consumer got another order, or differs at the offsets {offsets[:10]}"
         for retry in restore.retries:
             if retry.outcome != ACKNOWLEDGED or restore.entries.get(retry.offset) != retry.entry:
                 yield f"{retry}, but that offset holds {restore.entries.get(retry.offset)}"

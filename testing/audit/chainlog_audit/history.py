@@ -153,12 +153,16 @@ class Trim(NamedTuple):
 
 
 class Restore(NamedTuple):
-    """One log of a restored cluster. `entries` were read after the `retries`, by offset."""
+    """A log after a restore or an accepted loss, which must keep the entries below `kept_offset`.
+
+    `entries`, by offset, and `kafka_offsets` were read after the `retries`.
+    """
 
     log: int
-    archived_offset: int
+    kept_offset: int
     retries: list[Append]
     entries: dict[int, Entry]
+    kafka_offsets: list[int]
 
 
 TOMBSTONE_DIGEST = -1

@@ -135,15 +135,14 @@ def _merge_sites(model: LogModel) -> Changes:
 def _lose_restored_entry(model: LogModel) -> Changes:
     for restore in (restore for restore in model.history.restores if restore.log == model.log):
         entries = dict(restore.entries)
-        del entries[restore.archived_offset - 1]
-        yield {"restores": [restore._replace(entries=entries)]}
+        del entries[restore.kept_offset - 1]
+        yield {"restores": [restore._replace(entries=entries, kafka_offsets=list(entries))]}
 
 
 def _duplicate_restored_entry(model: LogModel) -> Changes:
     for restore in (restore for restore in model.history.restores if restore.log == model.log):
-        yield {
-            "restores": [restore._replace(entries=restore.entries | {1 << 62: model.entries[0]})]
-        }
+        entries = restore.entries | {1 << 62: model.entries[0]}
+        yield {"restores": [restore._replace(entries=entries, kafka_offsets=list(entries))]}
 
 
 def _list_scans(model: LogModel) -> list[KeyedScan]:

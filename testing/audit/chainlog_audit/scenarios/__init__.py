@@ -4,6 +4,7 @@ from .archive import ArchiveScenario
 from .base import Scenario
 from .compaction import CompactionScenario
 from .gateways import GatewayScenario
+from .loss import LossScenario
 from .nodes import NetworkScenario, ProcessScenario, StarvationScenario
 from .queue import QueueScenario
 from .sites import SiteScenario
@@ -21,5 +22,6 @@ SCENARIOS: dict[str, type[Scenario]] = {
     "trims": TrimScenario,
     "compaction": CompactionScenario,
     "starvation": StarvationScenario,
+    "loss": LossScenario,
     "queue": QueueScenario,
 }

@@ -1,30 +1,27 @@
 """An archive in MinIO behind short retention, and a restore after every server is destroyed."""
 
 import asyncio
-import json
 import os
 import signal
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from ..history import ACKNOWLEDGED, RETRYABLE_OUTCOMES, Append, Entry, Restore
-from ..http_client import parse_entry, record_rows
+from ..http_client import record_rows
 from ..processes import ServerProcess, stop_processes
 from ..session import LOG_COUNT, JsonObject, Session
 from ..workload import Client
-from .base import Faults, Scenario, ScenarioError, ScenarioOptions
+from .base import Faults, ScenarioOptions
+from .gaps import GapScenario
 
 STORE_PORT = 9000
 BUCKET = "archive"
 URL = f"s3://{BUCKET}/audit"
 # An age limit would be suspended after an outage of the controllers.
 RETENTION_BYTES = 50_000
-# For each log, of both the whole log and its end, which the archive lacks.
-RETRY_COUNT = 20
 
 
-class ArchiveScenario(Scenario):
+class ArchiveScenario(GapScenario):
     """The history records no trim, so the checks report every offset that is not served."""
 
     def __init__(self, options: ScenarioOptions, cleanup: ExitStack) -> None:
@@ -87,14 +84,8 @@ class ArchiveScenario(Scenario):
         return [*faults, ("stop_archivers", self._stop_archivers)]
 
     def count_evidence(self) -> dict[str, int]:
-        restores, end_offsets = self.history.restores, self.session.end_offsets
-        retries = [(r.offset, end_offsets[r.log]) for restore in restores for r in restore.retries]
-        return super().count_evidence() | {
-            "trimmed entries": sum(log["trim_offset"] for log in self._archived_logs),
-            "restored entries": sum(restore.archived_offset for restore in restores),
-            "retries with their former offset": sum(offset < end for offset, end in retries),
-            "retries after the gap": sum(offset >= end for offset, end in retries),
-        }
+        trimmed_count = sum(log["trim_offset"] for log in self._archived_logs)
+        return super().count_evidence() | {"trimmed entries": trimmed_count}
 
     def _list_archived_logs(self, status: JsonObject) -> list[JsonObject]:
         archives = [a for a in status["archives"] if a["topic"]["name"] == self.session.topic]
@@ -148,14 +139,11 @@ class ArchiveScenario(Scenario):
             server.wipe_directory()
         self.cluster.start_processes()
         await self.run_chainlog("archive", "verify", URL, uses_cluster=False)
-        for log, rows in enumerate(await self._read_logs("--archive", URL)):
+        for log, rows in enumerate(await self.read_logs("--archive", URL)):
             record_rows(self.session, log, "archive", time.monotonic(), 0, rows)
-        session = Session(self.session.addresses, self.session.topic, self.session.security)
-        await session.discover_servers()
+        session = await self.create_session()
         await self._restore_cluster(session)
-        retries = await asyncio.gather(
-            *(self._retry_appends(session, log) for log in range(LOG_COUNT))
-        )
+        await self.retry_appends(session)
         self.injector.record_fault("resume_archive")
         await self.run_chainlog("archive", "resume", "--yes")
         self.cluster.processes += self._archivers
@@ -167,12 +155,9 @@ class ArchiveScenario(Scenario):
             )
         )
         await self.run_chainlog("archive", "verify")
+        archived_offsets = [log["archived_offset"] for log in self._archived_logs]
         for options in ((), ("--archive", URL)):
-            for log, rows in enumerate(await self._read_logs(*options)):
-                entries = {row["offset"]: parse_entry(row) for row in rows}
-                archived_offset = self._archived_logs[log]["archived_offset"]
-                self.history.restores.append(Restore(log, archived_offset, retries[log], entries))
-        self.history.failures += session.history.failures
+            await self.record_logs(session, archived_offsets, *options)
 
     async def _restore_cluster(self, session: Session) -> None:
         """Kills a node as soon as the logs exist, and another once they accept appends."""
@@ -189,32 +174,3 @@ class ArchiveScenario(Scenario):
         await session.wait_for_status(lambda status: status["whole"])
         await stop_processes([second_node])
         second_node.start_process()
-
-    async def _read_logs(self, *options: str) -> list[list[JsonObject]]:
-        logs = []
-        for log in range(LOG_COUNT):
-            arguments = ["read", "--json", "--topic", self.session.topic, "--log", str(log)]
-            output = await self.run_chainlog(*arguments, *options, uses_cluster=not options)
-            logs.append([json.loads(line) for line in output.split("\n") if line])
-        return logs
-
-    async def _retry_appends(self, session: Session, log: int) -> list[Append]:
-        """Sends each request twice, and returns the final answers."""
-        appends = [row for row in self.session.acknowledged if row[0].log == log]
-        appends.sort(key=lambda row: row[0].offset)
-        sample = self.generator.sample(appends, RETRY_COUNT) + appends[-RETRY_COUNT:]
-        for append, payload in sample * 2:
-            await self._retry_append(session, log, append.entry, payload)
-        return [a for a in session.history.appends if a.log == log and a.outcome == ACKNOWLEDGED]
-
-    @staticmethod
-    async def _retry_append(session: Session, log: int, entry: Entry, payload: bytes) -> None:
-        while True:
-            if log in session.routes and (head := session.get_head(log)):
-                connection = session.get_connection(head, f"retry-{log}")
-                outcome = (await session.send_append(connection, log, entry, payload)).outcome
-                if outcome == ACKNOWLEDGED:
-                    return
-                if outcome not in RETRYABLE_OUTCOMES:
-                    raise ScenarioError(f"the retry of {entry} in {log=} got {outcome}")
-            await asyncio.sleep(0.1)

@@ -12,6 +12,7 @@ from ..history import (
     EXPIRED,
     RETRYABLE_OUTCOMES,
     TOMBSTONE_DIGEST,
+    Entry,
     KeyedRow,
     KeyedScan,
     KeyedWrite,
@@ -31,7 +32,9 @@ TOPIC_CONFIG = {
     "segment.ms": 1000,
     "delete.retention.ms": DELETE_RETENTION_S * 1000,
 }
-OPEN_KEY_COUNT = 30
+# Both are for each log, and the latter for each writer.
+WRITER_COUNT = 6
+OPEN_KEY_COUNT = 10
 
 
 class CompactionScenario(Scenario):
@@ -42,7 +45,8 @@ class CompactionScenario(Scenario):
         await self._keyed_session.create_topics(config={"assignments": assignments})
         clients = [self.kafka.run_scanner(TOPIC)]
         for log in range(LOG_COUNT):
-            clients.append(self._write_keys(log, self.create_generator()))
+            for index in range(WRITER_COUNT):
+                clients.append(self._write_keys(log, f"keyed-{index}", self.create_generator()))
             clients.append(self._scan_repeatedly(log, self.create_generator()))
         return clients
 
@@ -83,23 +87,23 @@ class CompactionScenario(Scenario):
         async with self.cut_links([node.host], [c.host for c in self.cluster.controllers]):
             await asyncio.sleep(2.5 * DELETE_RETENTION_S)
 
-    async def _write_keys(self, log: int, generator: random.Random) -> None:
-        names = (f"key-{index}" for index in itertools.count())
+    async def _write_keys(self, log: int, client_id: str, generator: random.Random) -> None:
+        names = (f"{client_id}-{index}" for index in itertools.count())
         keys = list(itertools.islice(names, OPEN_KEY_COUNT))
         for request_id in itertools.count():
             if self.session.is_stopping:
                 return
-            await asyncio.sleep(0.01)
+            await asyncio.sleep(0.05)
             index = generator.randrange(OPEN_KEY_COUNT)
             key, is_last = keys[index], generator.randrange(4) == 0
             if is_last:
                 keys[index] = next(names)
             payload = b"" if is_last and generator.randrange(4) else generator.randbytes(100)
-            await self._write_key(log, request_id, key, payload)
+            await self._write_key(log, create_entry(client_id, request_id, payload), key, payload)
 
-    async def _write_key(self, log: int, request_id: int, key: str, payload: bytes) -> None:
+    async def _write_key(self, log: int, entry: Entry, key: str, payload: bytes) -> None:
         """An empty `payload` is a tombstone."""
-        session, entry = self._keyed_session, create_entry("keyed", request_id, payload)
+        session = self._keyed_session
         digest = entry.payload_digest if payload else TOMBSTONE_DIGEST
         write = KeyedWrite(log, key, digest, time.monotonic())
         self.history.keyed_writes.append(write)
