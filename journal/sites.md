@@ -74,7 +74,7 @@ The phase without faults had 1,860 ms, so these figures do not decide the target
 Of 2,000 simulator seeds with sites forced on, one failed the check that appends resume after a site's loss. It had three controllers, and one
 had restarted 180 ms earlier and not caught up, so two were missing. That is the case for nine controllers. The check now starts after the catch-up.
 
-`sites-delay.json` has its figures in [the manual](../docs/sites.md#measurements). The kernel had no `netem`, so the delay is the benchmark's own, at both ends of every connection between nodes.
+`sites-delay.json` has its figures in [an earlier page](measurements-before-1.2.md#sites). The kernel had no `netem`, so the delay is the benchmark's own, at both ends of every connection between nodes.
 A rehearsal with three controllers on 3 cores stalled for 9.6 s when a second site was cut off 20 s after the first had restarted, probably because its controller could not vote yet.
 In it, one log copied all of its 12 MB to a spare instead of waiting for its slowly starting holder. Neither happened with nine controllers on 32 cores. An outage of 5 minutes was run only in the model.
 
