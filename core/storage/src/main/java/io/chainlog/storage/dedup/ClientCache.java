@@ -2,7 +2,6 @@ package io.chainlog.storage.dedup;
 
 import io.chainlog.protocol.BigEndian;
 import java.util.Arrays;
-import java.util.function.IntFunction;
 
 /**
  * One generation of cached clients: a hash table whose rows lie in byte arrays, so that the garbage
@@ -63,7 +62,7 @@ final class ClientCache {
       byte[] chunk = getChunk(row);
       int start = row & CHUNK_MASK;
       int idStart = start + CLIENT_ID;
-      int idEnd = idStart + (chunk[start + ID_LENGTH] & 0xff);
+      int idEnd = findIdEnd(chunk, start);
       if (BigEndian.getInt(chunk, start + HASH) == hash
           && BigEndian.getInt(chunk, start + INDEX_ID) == indexId
           && Arrays.equals(chunk, idStart, idEnd, buffer, index, index + length)) {
@@ -204,18 +203,39 @@ final class ClientCache {
     putLong(ranges + ADVANCING_ID, ClientIndex.NO_ID);
   }
 
-  /** Returns a function from a present row to its key, which another thread may call. */
-  IntFunction<ClientKey> snapshotKeys(ClientKey.Kind kind) {
+  ClientKeySnapshot snapshotKeys() {
     byte[][] presentChunks = chunks;
-    return row -> {
-      byte[] chunk = presentChunks[row >>> CHUNK_BITS];
-      int start = row & CHUNK_MASK;
-      int idEnd = start + CLIENT_ID + (chunk[start + ID_LENGTH] & 0xff);
-      return new ClientKey(
-          BigEndian.getInt(chunk, start + INDEX_ID),
-          kind,
-          Arrays.copyOfRange(chunk, start + CLIENT_ID, idEnd));
+    return new ClientKeySnapshot() {
+      @Override
+      public ClientKey createKey(int row, ClientKey.Kind kind) {
+        byte[] chunk = presentChunks[row >>> CHUNK_BITS];
+        int start = row & CHUNK_MASK;
+        return new ClientKey(
+            getKeyWord(row, 0),
+            kind,
+            Arrays.copyOfRange(chunk, start + CLIENT_ID, findIdEnd(chunk, start)));
+      }
+
+      @Override
+      public int getKeyWord(int row, int wordIndex) {
+        byte[] chunk = presentChunks[row >>> CHUNK_BITS];
+        int start = row & CHUNK_MASK;
+        if (wordIndex == 0) {
+          return BigEndian.getInt(chunk, start + INDEX_ID);
+        }
+        int fromIndex = start + ID_LENGTH + (wordIndex - 1) * Integer.BYTES;
+        int idEnd = findIdEnd(chunk, start);
+        int word = 0;
+        for (int index = fromIndex; index < fromIndex + Integer.BYTES; index++) {
+          word = word << Byte.SIZE | (index < idEnd ? chunk[index] & 0xff : 0);
+        }
+        return word;
+      }
     };
+  }
+
+  private static int findIdEnd(byte[] chunk, int start) {
+    return start + CLIENT_ID + (chunk[start + ID_LENGTH] & 0xff);
   }
 
   /** Returns the address of a free range that overlaps the given ids, or 0. */

@@ -2,11 +2,8 @@ package io.chainlog.storage.dedup;
 
 import io.chainlog.storage.dedup.ClientKey.Kind;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,8 +108,8 @@ final class RecentIds {
    * continue. No id may be added afterwards.
    */
   ClientRunWriter.SourceFactory freezeRanges() {
-    IntFunction<ClientKey> keyOfRow = cache.snapshotKeys(Kind.EXACT);
-    return () -> new SortedRanges(keyOfRow);
+    ClientKeySnapshot keys = cache.snapshotKeys();
+    return () -> new SortedRanges(keys);
   }
 
   /** A rebuild adds ids again, and the search tree requires that ranges do not overlap. */
@@ -213,64 +210,80 @@ final class RecentIds {
     links[LINK_COUNT * node + side] = child;
   }
 
-  /** One set of a client, whose nodes lie between two indexes of {@code rowsAndNodes}. */
-  private record ClientSet(ClientKey key, int fromIndex, int toIndex) {}
-
   /**
    * Creates each range when it is read, so that a garbage collection finds few live objects. It
    * reads no child link, because searches change those.
    */
   private final class SortedRanges implements IdRange.Source {
+    private final ClientKeySnapshot keys;
     private final long[] rowsAndNodes = new long[rangeCount];
-    private final PriorityQueue<ClientSet> sets =
-        new PriorityQueue<>(Comparator.comparing(ClientSet::key));
+
+    /** For each row in the order of the keys, its first index in {@code rowsAndNodes}. */
+    private final int[] rowStarts;
+
+    // The rows of one replica are read twice: for their highest ids, and then for the exact ones.
+    private int highestRowIndex;
+    private int exactRowIndex;
+
     private @Nullable ClientKey key;
     private long[] firstIds = {};
     private long[] lastIds = {};
     private int rangeIndex;
 
-    SortedRanges(IntFunction<ClientKey> keyOfRow) {
+    SortedRanges(ClientKeySnapshot keys) {
+      this.keys = keys;
       for (int node = 1; node <= rangeCount; node++) {
         rowsAndNodes[node - 1] = (long) links[LINK_COUNT * node + ROW] << Integer.SIZE | node;
       }
       Arrays.sort(rowsAndNodes);
-      for (int index = 0; index < rangeCount; ) {
-        int fromIndex = index;
-        int row = (int) (rowsAndNodes[index] >>> Integer.SIZE);
-        while (index < rangeCount && rowsAndNodes[index] >>> Integer.SIZE == row) {
-          index++;
-        }
-        ClientKey exactKey = keyOfRow.apply(row);
-        sets.add(new ClientSet(exactKey, fromIndex, index));
-        sets.add(
-            new ClientSet(
-                exactKey.deriveKey(exactKey.getIndexId(), Kind.HIGHEST), fromIndex, index));
-      }
+      rowStarts =
+          keys.sortByKey(
+              IntStream.range(0, rangeCount)
+                  .filter(index -> index == 0 || getRow(index) != getRow(index - 1))
+                  .toArray(),
+              this::getRow);
     }
 
     @Override
     public @Nullable IdRange readRange() {
       if (key == null || rangeIndex == lastIds.length) {
-        ClientSet set = sets.poll();
-        if (set == null) {
+        if (exactRowIndex == rowStarts.length) {
           return null;
         }
-        if (set.key.getKind() == Kind.HIGHEST) {
+        if (highestRowIndex < rowStarts.length
+            && getIndexId(highestRowIndex) == getIndexId(exactRowIndex)) {
+          int start = rowStarts[highestRowIndex++];
+          long[] sortedIds = sortIds(start, RecentIds.this::getLastId);
           return new IdRange(
-              set.key, 0, streamIds(set, RecentIds.this::getLastId).max().orElseThrow());
+              keys.createKey(getRow(start), Kind.HIGHEST), 0, sortedIds[sortedIds.length - 1]);
         }
         // No range lies inside another, so both bounds have the same order.
-        key = set.key;
-        firstIds = streamIds(set, RecentIds.this::getFirstId).sorted().toArray();
-        lastIds = streamIds(set, RecentIds.this::getLastId).sorted().toArray();
+        int start = rowStarts[exactRowIndex++];
+        key = keys.createKey(getRow(start), Kind.EXACT);
+        firstIds = sortIds(start, RecentIds.this::getFirstId);
+        lastIds = sortIds(start, RecentIds.this::getLastId);
         rangeIndex = 0;
       }
       return new IdRange(key, firstIds[rangeIndex], lastIds[rangeIndex++]);
     }
 
-    private LongStream streamIds(ClientSet set, IntToLongFunction idOfNode) {
-      return Arrays.stream(rowsAndNodes, set.fromIndex, set.toIndex)
-          .map(rowAndNode -> idOfNode.applyAsLong((int) rowAndNode));
+    private int getRow(int index) {
+      return (int) (rowsAndNodes[index] >>> Integer.SIZE);
+    }
+
+    private int getIndexId(int rowIndex) {
+      return keys.getKeyWord(getRow(rowStarts[rowIndex]), 0);
+    }
+
+    private long[] sortIds(int start, IntToLongFunction idOfNode) {
+      int end = start + 1;
+      while (end < rowsAndNodes.length && getRow(end) == getRow(start)) {
+        end++;
+      }
+      var sortedIds = new long[end - start];
+      Arrays.setAll(sortedIds, index -> idOfNode.applyAsLong((int) rowsAndNodes[start + index]));
+      Arrays.sort(sortedIds);
+      return sortedIds;
     }
   }
 }

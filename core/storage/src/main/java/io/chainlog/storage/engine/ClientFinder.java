@@ -1,5 +1,6 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.protocol.Scheduler;
 import io.chainlog.storage.dedup.ClientQuery;
 import io.chainlog.storage.dedup.ClientRunReader;
 import io.chainlog.storage.io.StorageDirectory;
@@ -7,6 +8,7 @@ import io.chainlog.storage.io.StorageExecutor.TaskQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Runs the queries of the client index. Concurrent queries share one task and its pages. */
 final class ClientFinder {
@@ -14,24 +16,42 @@ final class ClientFinder {
   private static final int MIN_QUERIES_PER_TASK = 16;
   private static final int MAX_QUERIES_PER_TASK = 256;
 
+  /**
+   * A task costs two wake-ups and the upper pages of every run, so a small group waits for more.
+   */
+  private static final long MAX_GROUP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private record WaitingQuery(ClientQuery query, Runnable callback) {}
 
   private final StoreState state;
   private final StorageDirectory directory;
   private final TaskRunner tasks;
   private final ArrayDeque<WaitingQuery> waitingQueries = new ArrayDeque<>();
+  private final Scheduler scheduler;
   private int taskCount;
+  private boolean isStartScheduled;
 
-  ClientFinder(StoreState state, StorageDirectory directory, TaskRunner tasks) {
+  ClientFinder(StoreState state, StoreRuntime runtime) {
     this.state = state;
-    this.directory = directory;
-    this.tasks = tasks;
+    this.directory = runtime.directory();
+    this.tasks = runtime.tasks();
+    this.scheduler = runtime.scheduler();
   }
 
   /** Runs {@code callback} once {@code query} has its results, never inside this call. */
   void submitQuery(ClientQuery query, Runnable callback) {
     waitingQueries.add(new WaitingQuery(query, callback));
-    startTask();
+    if (taskCount == 0 || waitingQueries.size() >= MIN_QUERIES_PER_TASK) {
+      startTask();
+    } else if (!isStartScheduled) {
+      isStartScheduled = true;
+      scheduler.schedule(
+          MAX_GROUP_DELAY_NANOS,
+          () -> {
+            isStartScheduled = false;
+            startTask();
+          });
+    }
   }
 
   /** Starts the waiting queries. Prefetches run only while no other query does. */

@@ -89,7 +89,7 @@ public final class SharedFileStore implements NodeStore {
     copyWriter.setListener(checkpointer);
     this.compactor = new Compactor(runtime, state, checkpoints, space, copyWriter, logs::get);
     this.hintMerger = new HintMerger(runtime, state, checkpoints, space);
-    var clientFinder = new ClientFinder(state, this.directory, tasks);
+    var clientFinder = new ClientFinder(state, runtime);
     var clientMerger =
         new ClientMerger(runtime, state, checkpoints, space, options.dataFileBytes());
     this.scrubber =
