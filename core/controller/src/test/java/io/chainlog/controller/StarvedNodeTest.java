@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.Suspicion;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log at 20,000 appends a second, on virtual machines whose hosts steal processor time. */
 class StarvedNodeTest extends LoadFixture {
@@ -69,16 +72,59 @@ class StarvedNodeTest extends LoadFixture {
   }
 
   @Test
-  void replacesFailedMemberWithASpareInsteadOfAStarvedStandby() {
+  void replacesFailedMemberWithItsStarvedStandbyInsteadOfCopying() {
     startBusyLog(6);
     ModelNode standby = cluster.getNode(listStandbyIds(cluster.getLog()).getFirst());
     standby.setStealPercent(60);
     cluster.runFor(1000);
+    cluster.copiedBytes = 0;
 
     cluster.getMember(1).killProcess();
     cluster.runFor(30_000);
 
-    assertThat(cluster.getMemberIds()).hasSize(3).doesNotContain(standby.id);
+    assertThat(cluster.getMemberIds()).hasSize(3).contains(standby.id);
+    assertThat(cluster.copiedBytes).isZero();
+  }
+
+  @Test
+  void changesNothingForBriefWaitsWhileManyHostsSteal() {
+    startBusyLogAmongStealingHosts();
+    cluster.getMember(0).setStealPercent(60);
+    cluster.getMember(1).setStealPercent(60);
+
+    for (int count = 0; count < 20; count++) {
+      setCommitLag(BACKLOG_ENTRY_COUNT);
+      cluster.runFor(400);
+      setCommitLag(0);
+      cluster.runFor(200);
+    }
+
+    assertThat(cluster.getChanges()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void endsLastingWaitWithoutACopyWhileManyHostsSteal(int memberIndex) {
+    startBusyLogAmongStealingHosts();
+    ModelNode starved = cluster.getMember(memberIndex);
+    starved.setStealPercent(60);
+
+    setCommitLag(BACKLOG_ENTRY_COUNT);
+
+    cluster.waitUntil(700, () -> !cluster.getMember(memberIndex).equals(starved));
+    assertThat(cluster.getMemberIds()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keepsRoleIfNoOtherNodeLosesFarLess(int memberIndex) {
+    startBusyLogAmongStealingHosts();
+    cluster.getMember(memberIndex).setStealPercent(45);
+
+    setCommitLag(BACKLOG_ENTRY_COUNT);
+    cluster.runFor(2500);
+
+    assertThat(cluster.getChanges()).isEmpty();
   }
 
   @Test
@@ -100,18 +146,27 @@ class StarvedNodeTest extends LoadFixture {
     assertThat(cluster.getMemberIds()).contains(quietSpare.id);
   }
 
-  @Test
-  void readmitsStarvedFollowerIfThereIsNoOtherNode() {
+  /** 3,000 entries are a wait of 150 ms, and 20,000 one of a second. */
+  @ParameterizedTest
+  @CsvSource({"3000, 2900", "20000, 400"})
+  void shortensChainOnlyForALastingWaitAndReadmitsTheFollower(int lagEntryCount, long toleratedMs) {
     startBusyLog(3);
     ModelNode starved = cluster.getMember(2);
     starved.setStealPercent(60);
-    setCommitLag(BACKLOG_ENTRY_COUNT);
+    setCommitLag(lagEntryCount);
+    cluster.runFor(toleratedMs);
+    assertThat(cluster.getChanges()).isEmpty();
     cluster.waitUntil(300, () -> !cluster.getMemberIds().contains(starved.id));
     setCommitLag(0);
 
     cluster.runFor(4000);
     assertThat(cluster.getMemberIds()).hasSize(2);
     cluster.waitUntil(2000, () -> cluster.getMemberIds().contains(starved.id));
+  }
+
+  private void startBusyLogAmongStealingHosts() {
+    startBusyLog(7);
+    cluster.nodes.forEach(node -> node.setStealPercent(25));
   }
 
   private void startBusyLog(int nodeCount) {

@@ -22,7 +22,8 @@ final class Admission {
         .filter(
             learner ->
                 !Severity.LATE.isAtLeast(limit)
-                    || !ChainHealth.isSlow(view, learner, Suspicion.Slowness.PRESENT))
+                    || !(ChainHealth.isSlow(view, learner, Suspicion.Slowness.PRESENT)
+                        || (learner.node().health().starved() && view.isBusy())))
         .toList();
   }
 

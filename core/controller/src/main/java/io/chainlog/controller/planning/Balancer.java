@@ -81,9 +81,6 @@ public final class Balancer {
    */
   private static Change.@Nullable PutLog planMoveToHolder(ChainView view, Placement placement) {
     NodeLoads loads = placement.getLoads();
-    boolean isCheap =
-        !getLoad(view, placement).isSignificant()
-            || Headroom.isOffPeak(listMemberNodes(view).getFirst());
     for (ReplicaView holder : view.replicas().values()) {
       if (view.isMember(holder)
           || holder.report() == null
@@ -91,9 +88,12 @@ public final class Balancer {
           || !view.isShortCopy(holder)) {
         continue;
       }
+      boolean isCheap =
+          !getLoad(view, placement).isSignificant()
+              || placement.isOffPeak(listMemberNodes(view).getFirst());
       List<NodeView> sources =
           listMemberNodes(view).stream()
-              .filter(member -> isCheap || !Headroom.isRelaxed(member))
+              .filter(member -> isCheap || Headroom.isBusyByItself(member))
               .filter(
                   member ->
                       loads.countMembers(member.getId()) >= loads.countMembers(holder.getId()) + 2)

@@ -95,7 +95,7 @@ public final class ChainHealth {
     if (isRedundantInOutage(replica)) {
       return new RemovalPlan(RemovalPriority.IMMEDIATE, "is no longer needed during the outage");
     }
-    if (isStarvedBottleneck(replica)) {
+    if (failures.isEmpty() && Starvation.removesFollower(view, workingMembers, replica)) {
       return new RemovalPlan(RemovalPriority.IMMEDIATE, node.formatStarvation());
     }
     if (node.node().draining()) {
@@ -117,26 +117,6 @@ public final class ChainHealth {
       return new RemovalPlan(RemovalPriority.AFTER_REPLACEMENT, "makes no progress with its copy");
     }
     return new RemovalPlan(RemovalPriority.NONE, "");
-  }
-
-  /**
-   * Returns whether commits wait for a starved follower. It answers in time and so counts as busy,
-   * but its backlog grows for as long as it stays. A new epoch has the backlog of its own change.
-   */
-  private boolean isStarvedBottleneck(ReplicaView replica) {
-    return replica.node().health().starved()
-        && view.isMember(replica)
-        && !view.isHead(replica)
-        && failures.isEmpty()
-        && view.log().isActive()
-        && view.epochAgeMs() >= Timeouts.LIVE_MS
-        && !view.inBackoff()
-        && view.estimateCommitDelayMs() >= Timeouts.STARVED_DELAY_MS
-        && view.isQuorum(
-            workingMembers.stream()
-                .filter(member -> member.node().isUsable() && member.hasAllEntries())
-                .filter(member -> view.isHead(member) || !member.node().health().starved())
-                .toList());
   }
 
   /**

@@ -110,22 +110,10 @@ public record ChainView(
             == HeadFaultReport.OVERLOADED;
   }
 
-  /**
-   * Returns for how long the head's uncommitted entries keep the chain busy at its present rate.
-   */
-  long estimateCommitDelayMs() {
-    ReplicaReport head =
-        log.chain().members().isEmpty()
-            ? null
-            : getReplica(log.getMemberIdentities().getFirst()).findReport(getEpoch());
-    return head == null || head.appendsPerSecond() < LogLoad.MIN_SIGNIFICANT_WORK
-        ? 0
-        : 1000 * (head.endPosition().offset() - head.commitOffset()) / head.appendsPerSecond();
-  }
-
-  /** Returns whether the chain should rather stay short than take {@code candidate} now. */
+  /** Returns whether the chain should rather stay short than take {@code candidate} back now. */
   boolean avoidsStarvedNode(ReplicaView candidate) {
     return candidate.node().health().starved()
+        && candidate.avoided()
         && isBusy()
         && shortMs < Timeouts.STARVED_MEMBER_DELAY_MS
         && !candidate.node().isInMaintenance();

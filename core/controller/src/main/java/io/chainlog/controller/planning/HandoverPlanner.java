@@ -33,7 +33,8 @@ final class HandoverPlanner {
             .map(member -> member.getActivity(view.getEpoch()).headFaultReport())
             .max(Comparator.naturalOrder())
             .orElse(HeadFaultReport.NONE);
-    String fault = findFault(health, head, faultReport);
+    boolean isStarved = Starvation.movesHead(health, head);
+    String fault = isStarved ? head.node().formatStarvation() : findFault(health, head, faultReport);
     if (fault == null) {
       return null;
     }
@@ -46,6 +47,7 @@ final class HandoverPlanner {
             member ->
                 acceptsAnyTarget
                     || (member.node().acceptsHeadRole()
+                        && (!isStarved || Starvation.losesFarLess(member, head))
                         && placement.hasHeadCapacity(member.getId())))
         .min(ChainPlanner.createHeadRanking(health, placement.getLoads()))
         .map(
@@ -57,9 +59,6 @@ final class HandoverPlanner {
 
   private static @Nullable String findFault(
       ChainHealth health, ReplicaView head, HeadFaultReport faultReport) {
-    if (isStarvedBottleneck(health, head)) {
-      return head.node().formatStarvation();
-    }
     // The report of a head that is too busy to poll on time may be outdated.
     if (health.getView().hasBacklog() || head.node().getPollAgeMs() >= Timeouts.OVERDUE_POLL_MS) {
       return null;
@@ -83,20 +82,6 @@ final class HandoverPlanner {
             && (health.isSlow(head, Suspicion.Slowness.LASTING) || areFollowersPrompt(health))
         ? head.node().formatSlowness()
         : null;
-  }
-
-  /** Unlike any other busy head, it would leave its backlog to a faster node. */
-  private static boolean isStarvedBottleneck(ChainHealth health, ReplicaView member) {
-    ChainView view = health.getView();
-    NodeView head = member.node();
-    return head.health().starved()
-        && view.hasBacklog()
-        && view.epochAgeMs() >= Timeouts.LIVE_MS
-        && !view.inBackoff()
-        && (head.isSaturated()
-            || health.isSlow(member, Suspicion.Slowness.PRESENT)
-            || view.estimateCommitDelayMs() + head.getDelay().clientMicros() / 1000
-                >= Timeouts.STARVED_DELAY_MS);
   }
 
   /** Otherwise a link or the whole cluster may be slow, which another head would not change. */

@@ -121,14 +121,14 @@ final class HeadBalancer {
         && !view.hasBacklog()
         && keepsWorkBelow(
             target,
-            Headroom.isOffPeak(head) || !Headroom.isRelaxed(head)
+            Headroom.isOffPeak(head) || Headroom.isBusyByItself(head)
                 ? Headroom.MAX_WORK_RATIO
                 : MAX_PEAK_WORK_RATIO);
   }
 
   private boolean lowersHeadCount(NodeView target) {
     return compareHeads(target, head, loads) < 0
-        && (!load.isSignificant() || (Headroom.isOffPeak(head) && hasFarFewerHeads(target)))
+        && (!load.isSignificant() || (hasFarFewerHeads(target) && placement.isOffPeak(head)))
         && isNeutralForWork(target);
   }
 

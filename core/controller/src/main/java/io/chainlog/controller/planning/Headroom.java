@@ -28,6 +28,13 @@ final class Headroom {
     return node.getUtilization().computePercent() < RELAXED_PERCENT;
   }
 
+  /** Stolen time does not count, because it moves to other nodes within seconds. */
+  static boolean isBusyByItself(NodeView node) {
+    NodeUtilization utilization = node.getUtilization();
+    return utilization.computePercent() * (100 - utilization.stealPercent())
+        >= 100 * RELAXED_PERCENT;
+  }
+
   /** Other programs do not count, because they may never end. */
   static boolean isOffPeak(NodeView node) {
     NodeUtilization utilization = node.getUtilization();

@@ -29,7 +29,7 @@ public final class Placement {
   /** Above any result of {@link #countSharedDomains}. */
   private static final int SHARED_SITE_COST = 10_000;
 
-  private static final ReplicaView.Durations NO_DURATIONS = new ReplicaView.Durations(0, 0, 0, 0);
+  private static final ReplicaView.Durations NO_DURATIONS = new ReplicaView.Durations(0, 0, 0, 0, 0);
 
   private final Supplier<List<NodeView>> nodeSupplier;
   private final Supplier<NodeLoads> loadSupplier;
@@ -39,6 +39,7 @@ public final class Placement {
   private @Nullable NodeLoads loads;
   private @Nullable SpaceLedger space;
   private @Nullable Double meanHeadCount;
+  private @Nullable Boolean isClusterOffPeak;
   private @Nullable SiteLoads siteLoads;
   private @Nullable Imbalance imbalance;
   private @Nullable NodeRing ring;
@@ -169,6 +170,18 @@ public final class Placement {
   /** Returns whether further choices of learners must wait for the next round. */
   public boolean isExhausted() {
     return rankedNodeCount >= MAX_RANKED_NODES_PER_ROUND;
+  }
+
+  /** Returns whether {@code head} and most nodes are off peak. One head may just have light logs. */
+  boolean isOffPeak(NodeView head) {
+    if (isClusterOffPeak == null) {
+      List<NodeView> usedNodes =
+          getNodes().stream()
+              .filter(node -> node.isLive() && getLoads().countMembers(node.getId()) > 0)
+              .toList();
+      isClusterOffPeak = 2 * usedNodes.stream().filter(Headroom::isOffPeak).count() >= usedNodes.size();
+    }
+    return isClusterOffPeak && Headroom.isOffPeak(head);
   }
 
   boolean hasCopyCapacity(String nodeId) {

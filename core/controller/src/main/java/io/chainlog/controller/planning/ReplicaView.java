@@ -29,8 +29,9 @@ public record ReplicaView(
    * @param learnerMs since it became a learner of the present epoch
    * @param listingMs since its node last became listed, or stopped being a member or a listed copy
    *     target
+   * @param lateCommitMs for how long every report of this epoch has shown late commits
    */
-  public record Durations(long incompleteMs, long copyStallMs, long learnerMs, long listingMs) {}
+  public record Durations(long incompleteMs, long copyStallMs, long learnerMs, long listingMs, long lateCommitMs) {}
 
   public String getId() {
     return node.getId();

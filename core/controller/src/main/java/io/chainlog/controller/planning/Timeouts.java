@@ -17,10 +17,7 @@ public final class Timeouts {
   /** The same for a member that has stopped, however much its replacement costs. */
   public static final long MAX_STOPPED_MS = 100;
 
-  /** The wait of appends from which a starved node loses its role. */
-  public static final long STARVED_DELAY_MS = 100;
-
-  /** How long a short chain that can commit waits for a better member than a starved node. */
+  /** How long a short chain that can commit goes without a member that left it starved. */
   public static final long STARVED_MEMBER_DELAY_MS = 5000;
 
   /** How long a new head keeps its role unless it has failed outright. */

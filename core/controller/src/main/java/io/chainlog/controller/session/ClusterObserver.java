@@ -89,7 +89,11 @@ public final class ClusterObserver {
       }
     }
     getTimers(logId)
-        .recordChange(change, state.getTopicOfLog(change.log()).value().chainLength(), nowMs);
+        .recordChange(
+            change,
+            state.getTopicOfLog(change.log()).value().chainLength(),
+            nodeId -> healthIndex.getHealth(nodeId, false).starved(),
+            nowMs);
   }
 
   private static List<NodeIdentity> listDemotedMembers(LogRecord previous, LogRecord next) {
@@ -230,7 +234,7 @@ public final class ClusterObserver {
               node,
               tracker == null ? null : tracker.getReport(),
               tracker == null
-                  ? new ReplicaView.Durations(0, 0, learnerMs, listingMs)
+                  ? new ReplicaView.Durations(0, 0, learnerMs, listingMs, 0)
                   : tracker.getDurations(learnerMs, listingMs),
               timers.isAvoided(node, nowMs),
               node.isLive()

@@ -10,6 +10,7 @@ import io.chainlog.controller.state.LogRecord;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /** The leader's memory of when a log's epoch and learners began, and which processes stalled. */
 final class LogTimers {
@@ -36,7 +37,7 @@ final class LogTimers {
     log.chain().holders().forEach(nodeId -> listingTimesMs.put(nodeId, nowMs));
   }
 
-  void recordChange(Change.PutLog change, int chainLength, long nowMs) {
+  void recordChange(Change.PutLog change, int chainLength, Predicate<String> isStarved, long nowMs) {
     if (log.chain().members().size() >= chainLength) {
       fullLengthTimeMs = nowMs;
     }
@@ -55,7 +56,7 @@ final class LogTimers {
     Change.Cause cause = change.cause();
     if (cause != null) {
       for (ChainMember member : log.chain().members()) {
-        if (next.findMemberIndex(member.identity()) < 0 && isToBeAvoided(member, cause)) {
+        if (next.findMemberIndex(member.identity()) < 0 && isToBeAvoided(member, cause, isStarved)) {
           avoidanceEndTimesMs.put(member.identity(), nowMs + Timeouts.AVOIDANCE_MS);
         }
       }
@@ -96,11 +97,11 @@ final class LogTimers {
     return nowMs - listingTimesMs.getOrDefault(nodeId, nowMs);
   }
 
-  /** It caused a fence, or it left during its copy without having failed. */
-  private static boolean isToBeAvoided(ChainMember member, Change.Cause cause) {
+  /** It caused a fence, or it left during its copy or while starved, without having failed. */
+  private static boolean isToBeAvoided(ChainMember member, Change.Cause cause, Predicate<String> isStarved) {
     return switch (cause.kind()) {
       case FENCE -> cause.failedNodes().contains(member.identity().nodeId());
-      case JOIN, PLANNED -> member.state() == ChainMember.State.SYNCING;
+      case JOIN, PLANNED -> member.state() == ChainMember.State.SYNCING || isStarved.test(member.identity().nodeId());
       case FAILURE, RECOVERY -> false;
     };
   }

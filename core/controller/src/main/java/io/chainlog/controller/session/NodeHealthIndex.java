@@ -19,12 +19,16 @@ final class NodeHealthIndex {
   /** Healthy virtual machines lose up to a third of their time for minutes. */
   private static final int MIN_STARVED_PERCENT = 40;
 
+  /** If a quarter of the nodes lose more, any node may be starved in the next seconds. */
+  private static final int MAX_RARE_STEAL_PERCENT = 10;
+
   private record Report(String reporterId, String suspectId, Suspicion suspicion) {}
 
   private final List<Report> reports;
   private final Set<String> backoffIds;
   private final Set<String> slowIds;
   private final Set<String> starvedIds;
+  private final boolean isStealRare;
   private final Set<String> headBackoffNodeIds;
 
   NodeHealthIndex(List<Poll> polls) {
@@ -46,7 +50,11 @@ final class NodeHealthIndex {
             found ->
                 found.slowness() == Suspicion.Slowness.LASTING
                     || found.slowness() == Suspicion.Slowness.EARLIER);
-    starvedIds = findStarvedNodes(polls);
+    int[] stealPercents =
+        polls.stream().mapToInt(poll -> poll.utilization().stealPercent()).sorted().toArray();
+    starvedIds = findStarvedNodes(polls, stealPercents);
+    isStealRare =
+        !polls.isEmpty() && stealPercents[(polls.size() - 1) * 3 / 4] <= MAX_RARE_STEAL_PERCENT;
     headBackoffNodeIds = countReports(report -> report.suspicion().headBackoffActive()).keySet();
   }
 
@@ -55,14 +63,13 @@ final class NodeHealthIndex {
         backoffIds.contains(nodeId),
         slowIds.contains(nodeId),
         starvedIds.contains(nodeId),
+        starvedIds.contains(nodeId) && isStealRare,
         headBackoffNodeIds.contains(nodeId),
         isAwaitedWithSite);
   }
 
   /** If most nodes lose about as much, a replacement would be no better. */
-  private static Set<String> findStarvedNodes(List<Poll> polls) {
-    int[] percents =
-        polls.stream().mapToInt(poll -> poll.utilization().stealPercent()).sorted().toArray();
+  private static Set<String> findStarvedNodes(List<Poll> polls, int[] percents) {
     return polls.stream()
         .filter(
             poll ->

@@ -3,6 +3,7 @@ package io.chainlog.controller.session;
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.controller.planning.ReplicaView;
+import io.chainlog.controller.planning.Starvation;
 
 /** The latest report of one replica, and since when each of its conditions has held. */
 final class ReplicaTracker {
@@ -11,6 +12,7 @@ final class ReplicaTracker {
 
   private long completeTimeMs;
   private long copyProgressTimeMs;
+  private long timelyCommitTimeMs;
 
   ReplicaTracker(ReplicaReport report, long nowMs) {
     this.report = report;
@@ -18,6 +20,7 @@ final class ReplicaTracker {
 
     completeTimeMs = nowMs;
     copyProgressTimeMs = nowMs;
+    timelyCommitTimeMs = nowMs;
   }
 
   /** Records a report, and returns whether it may call for a decision. */
@@ -30,6 +33,11 @@ final class ReplicaTracker {
     }
     reportTimeMs = nowMs;
 
+    if (!Starvation.hasLateCommits(previous)
+        || !Starvation.hasLateCommits(next)
+        || next.epoch() != previous.epoch()) {
+      timelyCommitTimeMs = nowMs;
+    }
     if (previous.complete()) {
       completeTimeMs = nowMs;
     }
@@ -56,6 +64,7 @@ final class ReplicaTracker {
         report.complete() ? 0 : reportTimeMs - completeTimeMs,
         report.missingRanges().isEmpty() ? 0 : reportTimeMs - copyProgressTimeMs,
         learnerMs,
-        listingMs);
+        listingMs,
+        reportTimeMs - timelyCommitTimeMs);
   }
 }

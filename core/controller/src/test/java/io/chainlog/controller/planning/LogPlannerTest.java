@@ -389,7 +389,7 @@ class LogPlannerTest {
     return new ReplicaView(
         node,
         report,
-        new ReplicaView.Durations(hasDeduplicationState ? 0 : 1000, 0, 0, 0),
+        new ReplicaView.Durations(hasDeduplicationState ? 0 : 1000, 0, 0, 0, 0),
         false,
         false,
         false);
