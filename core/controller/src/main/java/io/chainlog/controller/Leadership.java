@@ -96,6 +96,9 @@ final class Leadership {
   /** Operators and the reconciler alternate, so that neither starves the other. */
   private boolean isOperatorTurn;
 
+  private boolean isDecisionScheduled;
+  private long decisionEndNanos;
+  private long decisionNanos;
   private boolean hasEnded;
   private long eventTimeMs;
   private long pushedVersion;
@@ -109,6 +112,7 @@ final class Leadership {
     this.environment = environment;
     this.state = state;
     this.requestCounts = requestCounts;
+    decisionEndNanos = scheduler.getMonotonicNanos();
     guard = new StaleStateGuard(state);
     publisher = new MembershipPublisher(state);
 
@@ -152,7 +156,33 @@ final class Leadership {
     }
     long nowMs = readClockMs();
     recordPoll(connection, poll, nowMs);
-    decideNext(nowMs);
+    requestDecision();
+  }
+
+  /**
+   * Decides at once, unless the last decision ended less than its duration ago. The queued polls are
+   * then recorded first and share one decision, so a backlog lowers the cost of each.
+   */
+  private void requestDecision() {
+    if (isDecisionScheduled) {
+      return;
+    }
+    if (scheduler.getMonotonicNanos() - decisionEndNanos >= decisionNanos) {
+      runTimedDecision();
+    } else {
+      isDecisionScheduled = true;
+      scheduler.schedule(0, this::runTimedDecision);
+    }
+  }
+
+  private void runTimedDecision() {
+    isDecisionScheduled = false;
+    if (!hasEnded) {
+      long startNanos = scheduler.getMonotonicNanos();
+      decideNext(readClockMs());
+      decisionEndNanos = scheduler.getMonotonicNanos();
+      decisionNanos = decisionEndNanos - startNanos;
+    }
   }
 
   void handleGatewayPoll(PollConnection connection, GatewayPoll poll) {
@@ -234,7 +264,7 @@ final class Leadership {
     }
     if (reconciler != null) {
       reconciler.getRegistry().handleConnectionClose(connection);
-      decideNext(readClockMs());
+      requestDecision();
     }
   }
 

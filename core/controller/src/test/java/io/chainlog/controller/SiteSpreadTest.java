@@ -52,6 +52,25 @@ class SiteSpreadTest extends SiteFixture {
     assertThat(formatSites(cluster.getLog())).isEqualTo("abc");
   }
 
+  @Test
+  void makesNoMoveForBalanceBeforeTheMoveToAMissingSite() {
+    startSites("aabb", 4);
+    ModelNode returning = findMember("a");
+    returning.killProcess();
+    cluster.runFor(500);
+    cluster.waitUntilWhole(10_000);
+    int changeCount = cluster.getChanges().size();
+    returning.startProcess();
+    cluster.runFor(5000);
+
+    addNode("c");
+    cluster.runFor(9000);
+
+    assertThat(cluster.getChanges().stream().skip(changeCount))
+        .allMatch(change -> change.added().isEmpty());
+    waitUntilSites(15_000, "abc");
+  }
+
   /** Returns the only node of site c. */
   private ModelNode startWithStandbyInSiteA() {
     startSites("abcaa", 1);

@@ -37,7 +37,9 @@ public final class Balancer {
         || view.inBackoff()) {
       return spread;
     }
-    Change.PutLog move = view.hasBacklog() ? null : planMoveToHolder(view, placement);
+    // A move within the present sites would delay the one to a missing site, which may undo it.
+    Change.PutLog move =
+        view.hasBacklog() || awaitsSite(view, placement) ? null : planMoveToHolder(view, placement);
     if (move != null) {
       return move;
     }
@@ -66,6 +68,13 @@ public final class Balancer {
       }
     }
     return changes;
+  }
+
+  private static boolean awaitsSite(ChainView view, Placement placement) {
+    return view.sharesSite()
+        && placement
+            .listCandidates(view)
+            .anyMatch(candidate -> view.wouldAddSite(candidate) && !candidate.node().node().draining());
   }
 
   private static boolean isMovable(ChainView view) {

@@ -7,6 +7,7 @@ import io.chainlog.controller.state.ReplicaMove;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
 
 /** The members of a running chain that have not failed, and which of them are due to leave. */
@@ -29,6 +30,9 @@ public final class ChainHealth {
 
   /** One decision asks for each dozens of times. */
   private final IdentityHashMap<ReplicaView, RemovalPlan> removalPlans = new IdentityHashMap<>(4);
+
+  private @Nullable List<ReplicaView> retainedMembers;
+  private @Nullable List<ReplicaView> writableMembers;
 
   public ChainHealth(ChainView view) {
     this(view, FailureDetector.findFailures(view));
@@ -57,9 +61,13 @@ public final class ChainHealth {
   }
 
   public List<ReplicaView> getRetainedMembers() {
-    return workingMembers.stream()
-        .filter(member -> getRemovalPriority(member) == RemovalPriority.NONE)
-        .toList();
+    if (retainedMembers == null) {
+      retainedMembers =
+          workingMembers.stream()
+              .filter(member -> getRemovalPriority(member) == RemovalPriority.NONE)
+              .toList();
+    }
+    return retainedMembers;
   }
 
   public RemovalPriority getRemovalPriority(ReplicaView replica) {
@@ -149,9 +157,13 @@ public final class ChainHealth {
 
   /** Returns the working members that need not leave at once. */
   List<ReplicaView> listWritableMembers() {
-    return workingMembers.stream()
-        .filter(member -> getRemovalPriority(member) != RemovalPriority.IMMEDIATE)
-        .toList();
+    if (writableMembers == null) {
+      writableMembers =
+          workingMembers.stream()
+              .filter(member -> getRemovalPriority(member) != RemovalPriority.IMMEDIATE)
+              .toList();
+    }
+    return writableMembers;
   }
 
   public int countWritableMembers() {

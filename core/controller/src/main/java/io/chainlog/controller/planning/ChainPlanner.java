@@ -31,6 +31,9 @@ final class ChainPlanner {
 
   /** Returns the next epoch, or null if the present one stays. */
   static Change.@Nullable PutLog planEpoch(ChainHealth health, NodeLoads loads) {
+    if (isWholeAndRetained(health)) {
+      return null;
+    }
     Change.PutLog plan = new ChainPlanner(health).createPlan(loads);
     if (plan == null && isHeadIsolated(health)) {
       var failures = new TreeMap<>(health.getFailures());
@@ -61,6 +64,15 @@ final class ChainPlanner {
             .anyMatch(node -> node.isLive() && node.getPollAgeMs() < Timeouts.OVERDUE_POLL_MS)
         ? plan
         : null;
+  }
+
+  /** Returns whether no rule below can change the chain, which holds in most decisions. */
+  private static boolean isWholeAndRetained(ChainHealth health) {
+    ChainView view = health.getView();
+    return health.getFailures().isEmpty()
+        && view.getChain().members().size() == view.topic().chainLength()
+        && health.getRetainedMembers().size() == view.topic().chainLength()
+        && view.isFullyReplicated();
   }
 
   /**

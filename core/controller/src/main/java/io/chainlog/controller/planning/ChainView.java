@@ -229,14 +229,20 @@ public record ChainView(
 
   /** Returns whether {@code holder} is in a site without a member, and two members share one. */
   boolean wouldAddSite(ReplicaView holder) {
-    List<String> sites =
-        getRegisteredMembers().stream()
-            .map(ReplicaView::getSite)
-            .filter(site -> !site.isEmpty())
-            .toList();
-    return !holder.getSite().isEmpty()
-        && !sites.contains(holder.getSite())
-        && SiteLabels.countSites(sites.stream()) < sites.size();
+    return !holder.getSite().isEmpty() && !listMemberSites().contains(holder.getSite()) && sharesSite();
+  }
+
+  /** Returns whether two members have the same site label. */
+  boolean sharesSite() {
+    List<String> sites = listMemberSites();
+    return SiteLabels.countSites(sites.stream()) < sites.size();
+  }
+
+  private List<String> listMemberSites() {
+    return getRegisteredMembers().stream()
+        .map(ReplicaView::getSite)
+        .filter(site -> !site.isEmpty())
+        .toList();
   }
 
   /** Returns whether the head or the reference, which learners follow, is up. */

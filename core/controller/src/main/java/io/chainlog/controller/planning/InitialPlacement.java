@@ -5,6 +5,7 @@ import io.chainlog.cluster.TopicDescriptor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.Function;
 
@@ -26,6 +27,8 @@ final class InitialPlacement {
    */
   private final int maxExcessCount;
 
+  private final int minCount;
+
   InitialPlacement(Placement placement, int logId, TopicDescriptor topic) {
     this.placement = placement;
     this.logId = logId;
@@ -34,9 +37,9 @@ final class InitialPlacement {
     candidates =
         new ArrayList<>(placement.getNodes().stream().filter(NodeView::isAvailable).toList());
     int remainingLogCount = topic.logIds().size() - topic.logIds().indexOf(logId);
-    int finalReplicaCount =
-        candidates.stream().mapToInt(this::countReplicas).sum()
-            + remainingLogCount * topic.chainLength();
+    IntSummaryStatistics counts = candidates.stream().mapToInt(this::countReplicas).summaryStatistics();
+    minCount = counts.getMin();
+    int finalReplicaCount = (int) counts.getSum() + remainingLogCount * topic.chainLength();
     int meanCount = finalReplicaCount / candidates.size();
     // Within one round of the ring, the counts differ by up to the length of a chain.
     maxExcessCount =
@@ -58,6 +61,12 @@ final class InitialPlacement {
   }
 
   private NodeView chooseMember() {
+    if (maxExcessCount > 0 && !members.isEmpty()) {
+      NodeView successor = placement.getRing().getSuccessor(members.getLast().getId(), 1);
+      if (isIdealFollower(successor)) {
+        return successor;
+      }
+    }
     List<NodeView> fittest = selectBest(candidates, this::rankFitness);
     if (maxExcessCount == 0) {
       return selectBest(fittest, this::rankLoad).getFirst();
@@ -73,6 +82,14 @@ final class InitialPlacement {
             Comparator.comparingInt(
                 node -> placement.getRing().measureDistance(members.getLast(), node)))
         .orElseThrow();
+  }
+
+  /** Returns whether no candidate can rank better, so that most choices need no ranking. */
+  private boolean isIdealFollower(NodeView node) {
+    return node.isAvailable()
+        && members.stream().noneMatch(member -> member.getId().equals(node.getId()))
+        && countReplicas(node) <= minCount + maxExcessCount
+        && Arrays.stream(rankFitness(node)).allMatch(rank -> rank == 0);
   }
 
   private int[] rankFitness(NodeView node) {
@@ -99,10 +116,10 @@ final class InitialPlacement {
 
   /** Ranks a head by the replicas of the nodes that its chain would have. */
   private int[] rankRingLoad(NodeView head) {
-    int rank = countReplicas(head) * countReplicas(head);
-    for (NodeView follower :
-        placement.getRing().listSuccessors(head.getId()).limit(topic.chainLength() - 1).toList()) {
-      rank += countReplicas(follower) * countReplicas(follower);
+    int rank = 0;
+    for (int distance = 0; distance < topic.chainLength(); distance++) {
+      int count = countReplicas(placement.getRing().getSuccessor(head.getId(), distance));
+      rank += count * count;
     }
     return new int[] {rank};
   }

@@ -196,9 +196,11 @@ final class LearnerPlanner {
             && hasUnreservedVacancy(learners);
     boolean isPlanned = !isUrgent && health.countWritableMembers() >= view.topic().chainLength();
     List<ReplicaView> candidates =
-        (allowsSpare || allowsIdleNode
+        (allowsSpare
                 ? placement.listCandidates(view)
-                : view.replicas().values().stream())
+                : Stream.concat(
+                    view.replicas().values().stream(),
+                    allowsIdleNode ? placement.listIdleCandidates(view) : Stream.empty()))
             .filter(
                 candidate -> isCandidate(candidate, peers) && vacancies.acceptsReplica(candidate))
             .filter(candidate -> isRequiredToCommit || !view.avoidsStarvedNode(candidate))

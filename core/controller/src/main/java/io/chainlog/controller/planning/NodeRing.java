@@ -37,11 +37,14 @@ final class NodeRing {
     return Math.floorMod(getIndex(target.getId()) - getIndex(source.getId()), nodes.size());
   }
 
+  NodeView getSuccessor(String nodeId, int distance) {
+    return nodes.get((getIndex(nodeId) + distance) % nodes.size());
+  }
+
   /** Returns all other nodes, the nearest first. */
   Stream<NodeView> listSuccessors(String nodeId) {
-    int index = getIndex(nodeId);
     return IntStream.range(1, nodes.size())
-        .mapToObj(distance -> nodes.get((index + distance) % nodes.size()));
+        .mapToObj(distance -> getSuccessor(nodeId, distance));
   }
 
   /** A removed node may still be listed in a chain, and has no position. */

@@ -36,6 +36,7 @@ public final class Placement {
   private final IntToLongFunction retentionBytesOfLog;
 
   private @Nullable List<NodeView> nodes;
+  private @Nullable List<NodeView> idleNodes;
   private @Nullable NodeLoads loads;
   private @Nullable SpaceLedger space;
   private @Nullable Double meanHeadCount;
@@ -121,13 +122,25 @@ public final class Placement {
   public Stream<ReplicaView> listCandidates(ChainView view) {
     return getNodes().stream()
         .filter(NodeView::isLive)
-        .map(
-            node -> {
-              ReplicaView holder = view.replicas().get(node.getId());
-              return holder != null
-                  ? holder
-                  : new ReplicaView(node, null, NO_DURATIONS, false, false, true);
-            });
+        .map(node -> viewCandidate(view, node));
+  }
+
+  /** Returns the live nodes that had no role at the start of the round, and are no holders. */
+  Stream<ReplicaView> listIdleCandidates(ChainView view) {
+    if (idleNodes == null) {
+      idleNodes =
+          getNodes().stream()
+              .filter(node -> node.isLive() && getLoads().countReplicas(node.getId()) == 0)
+              .toList();
+    }
+    return idleNodes.stream()
+        .filter(node -> !view.replicas().containsKey(node.getId()))
+        .map(node -> viewCandidate(view, node));
+  }
+
+  private static ReplicaView viewCandidate(ChainView view, NodeView node) {
+    ReplicaView holder = view.replicas().get(node.getId());
+    return holder != null ? holder : new ReplicaView(node, null, NO_DURATIONS, false, false, true);
   }
 
   /** Returns the best candidate to follow {@code peers}. A busy log needs headroom. */

@@ -92,9 +92,16 @@ final class NodeSession {
 
   private static List<Suspicion> listDifferences(List<Suspicion> first, List<Suspicion> second) {
     return Stream.concat(
-            first.stream().filter(suspicion -> !second.contains(suspicion)),
-            second.stream().filter(suspicion -> !first.contains(suspicion)))
+            first.stream().filter(suspicion -> !containsEquivalent(second, suspicion)),
+            second.stream().filter(suspicion -> !containsEquivalent(first, suspicion)))
         .toList();
+  }
+
+  /** The figures of a peer on probation change in every poll, and no decision depends on them. */
+  private static boolean containsEquivalent(List<Suspicion> suspicions, Suspicion suspicion) {
+    return suspicion.isCurrent() || suspicion.slowness().isAtLeast(Suspicion.Slowness.PRESENT)
+        ? suspicions.contains(suspicion)
+        : suspicions.stream().anyMatch(suspicion::hasSameVerdict);
   }
 
   private static boolean hasSuspectHolder(

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -33,6 +34,10 @@ public final class ClusterState {
 
   /** By log id. No id is used twice. */
   private final NavigableMap<Integer, Versioned<LogRecord>> logs = new TreeMap<>();
+
+  /** The same entries, for the lookups that each report of each poll needs. */
+  private final Map<Integer, Versioned<LogRecord>> logsById = new HashMap<>();
+
 
   /** Tombstones, by first log id. The log ids of a topic are consecutive. */
   private final NavigableMap<Integer, TopicDescriptor> deletedTopics = new TreeMap<>();
@@ -88,7 +93,7 @@ public final class ClusterState {
     state.gateways = snapshot.gateways();
     snapshot.nodes().forEach(node -> state.nodes.put(node.value().getIdentity().nodeId(), node));
     snapshot.topics().forEach(topic -> state.putTopic(topic.value(), topic.version()));
-    snapshot.logs().forEach(log -> state.logs.put(log.value().chain().logId(), log));
+    snapshot.logs().forEach(state::storeLog);
     state.commitOffsets.putAll(snapshot.commitOffsets());
     state.history.restoreSnapshot(snapshot);
     return state;
@@ -274,6 +279,7 @@ public final class ClusterState {
     topics.values().removeIf(listed -> listed.value().topicId() == topic.topicId());
     deletedTopics.put(topic.logIds().getFirst(), topic);
     topic.logIds().forEach(logs::remove);
+    topic.logIds().forEach(logsById::remove);
     topic.logIds().forEach(commitOffsets::remove);
   }
 
@@ -294,12 +300,12 @@ public final class ClusterState {
     LogRecord log = put.log();
     int logId = log.chain().logId();
     if (!hasLog(logId)) {
-      logs.put(logId, new Versioned<>(log, version));
+      storeLog(new Versioned<>(log, version));
       return true;
     }
     Versioned<LogRecord> previous = getVersionedLog(logId);
     boolean isVisible = !previous.value().chain().equals(log.chain());
-    logs.put(logId, new Versioned<>(log, isVisible ? version : previous.version()));
+    storeLog(new Versioned<>(log, isVisible ? version : previous.version()));
     if (put.cause() != null) {
       history.recordReconfiguration(previous.value(), log, put.cause(), timeMs);
     }
@@ -484,7 +490,7 @@ public final class ClusterState {
   }
 
   public boolean hasLog(int logId) {
-    return logs.containsKey(logId);
+    return logsById.containsKey(logId);
   }
 
   public boolean isLogDeleted(int logId) {
@@ -492,8 +498,13 @@ public final class ClusterState {
     return tombstone != null && logId <= tombstone.getValue().logIds().getLast();
   }
 
+  private void storeLog(Versioned<LogRecord> log) {
+    logs.put(log.value().chain().logId(), log);
+    logsById.put(log.value().chain().logId(), log);
+  }
+
   private Versioned<LogRecord> getVersionedLog(int logId) {
-    return Objects.requireNonNull(logs.get(logId), "the log id is unknown or deleted");
+    return Objects.requireNonNull(logsById.get(logId), "the log id is unknown or deleted");
   }
 
   public LogRecord getLog(int logId) {

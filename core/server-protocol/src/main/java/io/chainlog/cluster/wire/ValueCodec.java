@@ -35,9 +35,15 @@ interface ValueCodec {
           "field tag=%d has wireType=%d, expected %d"
               .formatted(WireFormat.getTag(key), WireFormat.getWireType(key), getWireType()));
     }
-    return readValue(
-        WireFormat.getWireType(key) == WireFormat.VARINT
-            ? input
-            : input.readSlice(WireFormat.readByteCount(input)));
+    if (WireFormat.getWireType(key) == WireFormat.VARINT) {
+      return readValue(input);
+    }
+    // A slice would add an allocation to each field, and a second bounds check to each byte.
+    int byteCount = WireFormat.readByteCount(input);
+    int endIndex = input.readerIndex() + byteCount;
+    int outerEndIndex = input.writerIndex();
+    Object value = readValue(input.writerIndex(endIndex));
+    input.setIndex(endIndex, outerEndIndex);
+    return value;
   }
 }
