@@ -10,9 +10,9 @@ The first rule ([change-cost.md](change-cost.md#stolen-processor-time)) took a s
 | A starved follower was swapped with a standby | 31 |
 | A starved head handed over | 27 |
 | Joins that followed, most with a copy of the whole log | 78 |
-| Silent members and stalled disks, of which 9 were injected | 31 |
+| Silent members and stalled disks, of which 9 were injected | 33 |
 | Slow members | 16 |
-| Balance, and the rest | 23 |
+| Balance, and the rest | 21 |
 
 The commit stage had a p99 of at most 100 ms, and 64 heads poll 640 times a second, so the condition held several times a second somewhere. A starved node was often the best choice again seconds later.
 A former member that was starved was kept out for 5 s even if a stalled disk had removed it, and a spare copied the log instead.
@@ -28,7 +28,7 @@ A former member that was starved was kept out for 5 s even if a stalled disk had
 
 A swap or a handover also needs a target that loses at most half as much. Where three quarters of the nodes lose at most 10%, the target is likely to stay better, so those two still follow the first late poll.
 
-The same run had 10 handovers and 5 moves of replicas for balance. Stolen time had made their sources look 70% busy, or one lightly loaded head had made the cluster look off peak.
+The same run had 10 handovers and 5 moves of replicas for balance. Most likely, stolen time had made their sources look 70% busy, or one lightly loaded head had made the cluster look off peak.
 The first now counts only the time that a node really ran, and the second needs most nodes to be off peak.
 
 `StarvedNodeTest` covers the rules in the planners' model. The simulator has no stolen time, and the logs of that run cannot be replayed, because they lack the polls.
