@@ -160,8 +160,8 @@ final class Leadership {
   }
 
   /**
-   * Decides at once, unless the last decision ended less than its duration ago. The queued polls are
-   * then recorded first and share one decision, so a backlog lowers the cost of each.
+   * Decides at once, unless the last decision ended less than its duration ago. The queued polls
+   * are then recorded first and share one decision, so a backlog lowers the cost of each.
    */
   private void requestDecision() {
     if (isDecisionScheduled) {

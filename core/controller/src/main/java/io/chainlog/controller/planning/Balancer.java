@@ -74,7 +74,8 @@ public final class Balancer {
     return view.sharesSite()
         && placement
             .listCandidates(view)
-            .anyMatch(candidate -> view.wouldAddSite(candidate) && !candidate.node().node().draining());
+            .anyMatch(
+                candidate -> view.wouldAddSite(candidate) && !candidate.node().node().draining());
   }
 
   private static boolean isMovable(ChainView view) {

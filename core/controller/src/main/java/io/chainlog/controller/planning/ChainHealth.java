@@ -7,8 +7,8 @@ import io.chainlog.controller.state.ReplicaMove;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SortedMap;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The members of a running chain that have not failed, and which of them are due to leave. */
 public final class ChainHealth {

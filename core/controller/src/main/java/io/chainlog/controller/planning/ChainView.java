@@ -229,7 +229,9 @@ public record ChainView(
 
   /** Returns whether {@code holder} is in a site without a member, and two members share one. */
   boolean wouldAddSite(ReplicaView holder) {
-    return !holder.getSite().isEmpty() && !listMemberSites().contains(holder.getSite()) && sharesSite();
+    return !holder.getSite().isEmpty()
+        && !listMemberSites().contains(holder.getSite())
+        && sharesSite();
   }
 
   /** Returns whether two members have the same site label. */

@@ -34,7 +34,8 @@ final class HandoverPlanner {
             .max(Comparator.naturalOrder())
             .orElse(HeadFaultReport.NONE);
     boolean isStarved = Starvation.movesHead(health, head);
-    String fault = isStarved ? head.node().formatStarvation() : findFault(health, head, faultReport);
+    String fault =
+        isStarved ? head.node().formatStarvation() : findFault(health, head, faultReport);
     if (fault == null) {
       return null;
     }

@@ -37,7 +37,8 @@ final class InitialPlacement {
     candidates =
         new ArrayList<>(placement.getNodes().stream().filter(NodeView::isAvailable).toList());
     int remainingLogCount = topic.logIds().size() - topic.logIds().indexOf(logId);
-    IntSummaryStatistics counts = candidates.stream().mapToInt(this::countReplicas).summaryStatistics();
+    IntSummaryStatistics counts =
+        candidates.stream().mapToInt(this::countReplicas).summaryStatistics();
     minCount = counts.getMin();
     int finalReplicaCount = (int) counts.getSum() + remainingLogCount * topic.chainLength();
     int meanCount = finalReplicaCount / candidates.size();

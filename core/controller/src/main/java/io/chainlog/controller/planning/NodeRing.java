@@ -43,8 +43,7 @@ final class NodeRing {
 
   /** Returns all other nodes, the nearest first. */
   Stream<NodeView> listSuccessors(String nodeId) {
-    return IntStream.range(1, nodes.size())
-        .mapToObj(distance -> getSuccessor(nodeId, distance));
+    return IntStream.range(1, nodes.size()).mapToObj(distance -> getSuccessor(nodeId, distance));
   }
 
   /** A removed node may still be listed in a chain, and has no position. */

@@ -29,7 +29,8 @@ public final class Placement {
   /** Above any result of {@link #countSharedDomains}. */
   private static final int SHARED_SITE_COST = 10_000;
 
-  private static final ReplicaView.Durations NO_DURATIONS = new ReplicaView.Durations(0, 0, 0, 0, 0);
+  private static final ReplicaView.Durations NO_DURATIONS =
+      new ReplicaView.Durations(0, 0, 0, 0, 0);
 
   private final Supplier<List<NodeView>> nodeSupplier;
   private final Supplier<NodeLoads> loadSupplier;
@@ -120,9 +121,7 @@ public final class Placement {
 
   /** Returns every live node's part in the log, which is empty unless it is a holder. */
   public Stream<ReplicaView> listCandidates(ChainView view) {
-    return getNodes().stream()
-        .filter(NodeView::isLive)
-        .map(node -> viewCandidate(view, node));
+    return getNodes().stream().filter(NodeView::isLive).map(node -> viewCandidate(view, node));
   }
 
   /** Returns the live nodes that had no role at the start of the round, and are no holders. */
@@ -185,14 +184,17 @@ public final class Placement {
     return rankedNodeCount >= MAX_RANKED_NODES_PER_ROUND;
   }
 
-  /** Returns whether {@code head} and most nodes are off peak. One head may just have light logs. */
+  /**
+   * Returns whether {@code head} and most nodes are off peak. One head may just have light logs.
+   */
   boolean isOffPeak(NodeView head) {
     if (isClusterOffPeak == null) {
       List<NodeView> usedNodes =
           getNodes().stream()
               .filter(node -> node.isLive() && getLoads().countMembers(node.getId()) > 0)
               .toList();
-      isClusterOffPeak = 2 * usedNodes.stream().filter(Headroom::isOffPeak).count() >= usedNodes.size();
+      isClusterOffPeak =
+          2 * usedNodes.stream().filter(Headroom::isOffPeak).count() >= usedNodes.size();
     }
     return isClusterOffPeak && Headroom.isOffPeak(head);
   }

@@ -31,7 +31,8 @@ public record ReplicaView(
    *     target
    * @param lateCommitMs for how long every report of this epoch has shown late commits
    */
-  public record Durations(long incompleteMs, long copyStallMs, long learnerMs, long listingMs, long lateCommitMs) {}
+  public record Durations(
+      long incompleteMs, long copyStallMs, long learnerMs, long listingMs, long lateCommitMs) {}
 
   public String getId() {
     return node.getId();

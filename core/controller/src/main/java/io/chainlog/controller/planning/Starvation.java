@@ -30,7 +30,9 @@ public final class Starvation {
 
   /** Returns whether {@code follower} should leave at once. No member may have failed. */
   static boolean removesFollower(ChainView view, List<ReplicaView> members, ReplicaView follower) {
-    if (!isStarvedInSteadyEpoch(view, follower) || !view.isMember(follower) || view.isHead(follower)) {
+    if (!isStarvedInSteadyEpoch(view, follower)
+        || !view.isMember(follower)
+        || view.isHead(follower)) {
       return false;
     }
     ReplicaView head = members.getFirst();

@@ -37,7 +37,8 @@ final class LogTimers {
     log.chain().holders().forEach(nodeId -> listingTimesMs.put(nodeId, nowMs));
   }
 
-  void recordChange(Change.PutLog change, int chainLength, Predicate<String> isStarved, long nowMs) {
+  void recordChange(
+      Change.PutLog change, int chainLength, Predicate<String> isStarved, long nowMs) {
     if (log.chain().members().size() >= chainLength) {
       fullLengthTimeMs = nowMs;
     }
@@ -56,7 +57,8 @@ final class LogTimers {
     Change.Cause cause = change.cause();
     if (cause != null) {
       for (ChainMember member : log.chain().members()) {
-        if (next.findMemberIndex(member.identity()) < 0 && isToBeAvoided(member, cause, isStarved)) {
+        if (next.findMemberIndex(member.identity()) < 0
+            && isToBeAvoided(member, cause, isStarved)) {
           avoidanceEndTimesMs.put(member.identity(), nowMs + Timeouts.AVOIDANCE_MS);
         }
       }
@@ -98,10 +100,12 @@ final class LogTimers {
   }
 
   /** It caused a fence, or it left during its copy or while starved, without having failed. */
-  private static boolean isToBeAvoided(ChainMember member, Change.Cause cause, Predicate<String> isStarved) {
+  private static boolean isToBeAvoided(
+      ChainMember member, Change.Cause cause, Predicate<String> isStarved) {
     return switch (cause.kind()) {
       case FENCE -> cause.failedNodes().contains(member.identity().nodeId());
-      case JOIN, PLANNED -> member.state() == ChainMember.State.SYNCING || isStarved.test(member.identity().nodeId());
+      case JOIN, PLANNED ->
+          member.state() == ChainMember.State.SYNCING || isStarved.test(member.identity().nodeId());
       case FAILURE, RECOVERY -> false;
     };
   }

@@ -99,7 +99,7 @@ final class NodeSession {
 
   /** The figures of a peer on probation change in every poll, and no decision depends on them. */
   private static boolean containsEquivalent(List<Suspicion> suspicions, Suspicion suspicion) {
-    return suspicion.isCurrent() || suspicion.slowness().isAtLeast(Suspicion.Slowness.PRESENT)
+    return (suspicion.isCurrent() || suspicion.slowness().isAtLeast(Suspicion.Slowness.PRESENT))
         ? suspicions.contains(suspicion)
         : suspicions.stream().anyMatch(suspicion::hasSameVerdict);
   }

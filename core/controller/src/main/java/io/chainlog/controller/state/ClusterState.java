@@ -15,8 +15,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -37,7 +37,6 @@ public final class ClusterState {
 
   /** The same entries, for the lookups that each report of each poll needs. */
   private final Map<Integer, Versioned<LogRecord>> logsById = new HashMap<>();
-
 
   /** Tombstones, by first log id. The log ids of a topic are consecutive. */
   private final NavigableMap<Integer, TopicDescriptor> deletedTopics = new TreeMap<>();
