@@ -4,8 +4,10 @@ A start time is taken before the request is sent and an end time after the respo
 a slow recorder only widens an interval and cannot cause a false violation.
 """
 
+import base64
 import gzip
 import json
+import time
 import zlib
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -106,6 +108,12 @@ class Event:
     start: float
     outcome: str = UNKNOWN
     offset: int = -1
+
+
+def create_event(number: int, payload_bytes: int = 0) -> tuple[Event, bytes]:
+    """The payloads of one length differ in only four adjacent bytes, so their digests differ."""
+    payload = base64.b64encode(number.to_bytes(3)).ljust(payload_bytes, b"x")
+    return Event(create_entry("", -1, payload).payload_digest, time.monotonic()), payload
 
 
 class EventSequence(NamedTuple):

@@ -56,18 +56,24 @@ def _create_headers(security: ClientSecurity) -> dict[str, str]:
     return {"Authorization": f"Bearer {security.credential}"} if security.credential else {}
 
 
-def send_http_request(
+def fetch_http_lines(
     security: ClientSecurity, address: str, path: str, body: bytes | None
-) -> list[JsonObject]:
-    """Returns the JSON lines of the response, or none after a transport failure."""
+) -> list[bytes]:
+    """Returns the lines of the response, or none after a transport failure."""
     connection = _create_connection(security, address, 12)
     try:
         connection.request("GET" if body is None else "POST", path, body, _create_headers(security))
-        return [json.loads(line) for line in connection.getresponse().read().splitlines()]
+        return connection.getresponse().read().splitlines()
     except (OSError, http.client.HTTPException):
         return []
     finally:
         connection.close()
+
+
+def send_http_request(
+    security: ClientSecurity, address: str, path: str, body: bytes | None
+) -> list[JsonObject]:
+    return [json.loads(line) for line in fetch_http_lines(security, address, path, body)]
 
 
 def _read_stream(security: ClientSecurity, address: str, path: str) -> list[JsonObject]:

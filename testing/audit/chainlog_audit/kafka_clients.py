@@ -1,7 +1,6 @@
 """Kafka's Java producer and consumers, through `java/KafkaDriver.java`."""
 
 import asyncio
-import base64
 import itertools
 import random
 import time
@@ -16,7 +15,7 @@ from .history import (
     KeyedRow,
     KeyedScan,
     Query,
-    create_entry,
+    create_event,
 )
 from .java_drivers import JavaDrivers
 from .session import LOG_COUNT, Session
@@ -67,11 +66,10 @@ class KafkaClients:
                 return
             if generator.randrange(3) == 0:
                 await asyncio.sleep(0.01)
-            # The digests of payloads that differ in only four adjacent bytes are distinct.
-            payload = base64.b64encode(index.to_bytes(3)).ljust(PAYLOAD_BYTES, b"x")
+            event, payload = create_event(index, PAYLOAD_BYTES)
             sequence = generator.choice(sequences)
-            self._events.append(Event(create_entry("", -1, payload)[2], time.monotonic()))
-            sequence.events.append(self._events[-1])
+            self._events.append(event)
+            sequence.events.append(event)
             process.stdin.write(b"%d %s\n" % (sequence.log, payload))
 
     async def _receive_lines(self, process: asyncio.subprocess.Process) -> None:

@@ -1,14 +1,12 @@
 """The disk queue, automatic request ids and checkpoints, through `java/LibraryDriver.java`."""
 
 import asyncio
-import base64
 import contextlib
 import itertools
 import random
 import shutil
-import time
 
-from .history import ACKNOWLEDGED, CheckpointCall, Event, EventSequence, create_entry
+from .history import ACKNOWLEDGED, CheckpointCall, Event, EventSequence, create_event
 from .java_drivers import JavaDrivers
 from .session import LOG_COUNT, Session
 
@@ -30,9 +28,7 @@ class LibraryClients:
 
     def _send_event(self, process: asyncio.subprocess.Process, log: int) -> Event:
         assert process.stdin
-        # Distinct payloads of four bytes have distinct digests.
-        payload = base64.b64encode(next(self._event_numbers).to_bytes(3))
-        event = Event(create_entry("", -1, payload).payload_digest, time.monotonic())
+        event, payload = create_event(next(self._event_numbers))
         process.stdin.write(b"%d %s\n" % (log, payload))
         return event
 

@@ -4,6 +4,7 @@ import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientOptions;
+import io.chainlog.client.ClientRuntime;
 import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.client.queue.DiskQueue;
@@ -46,6 +47,7 @@ final class LibraryDriver {
     switch (arguments[0]) {
       case "queue" -> driver.enqueueEvents(Path.of(arguments[4]));
       case "shared-queue" -> driver.enqueueConcurrently(Path.of(arguments[4]));
+      case "devices" -> driver.appendForDevices();
       case "producer" -> driver.appendEvents();
       case "checkpoints" -> driver.accessCheckpoints();
       default -> throw new IllegalArgumentException("unknown mode=" + arguments[0]);
@@ -111,6 +113,23 @@ final class LibraryDriver {
           client.append(
               parseLog(fields[0]), fields[1].getBytes(UTF_8), result -> printResult(index, result));
         }
+      }
+    }
+  }
+
+  /** Input: CLIENT_ID LOG PAYLOAD. Each client id has its own connections. */
+  private void appendForDevices() throws IOException {
+    var clients = new HashMap<String, ChainlogClient>();
+    try (var runtime = ClientRuntime.start(options.build())) {
+      for (String line; (line = input.readLine()) != null; ) {
+        String[] fields = line.split(" ");
+        int index = submittedCount++;
+        clients
+            .computeIfAbsent(fields[0], runtime::createClient)
+            .append(
+                parseLog(fields[1]),
+                fields[2].getBytes(UTF_8),
+                result -> printResult(index, result));
       }
     }
   }

@@ -12,6 +12,7 @@ from typing import NamedTuple, TypeVar
 
 from ..faults import RECOVERY_TIMEOUT_S, Fault, FaultInjector
 from ..history import History
+from ..http_client import fetch_http_lines
 from ..java_drivers import JavaDrivers
 from ..kafka_clients import KafkaClients
 from ..local_cluster import LocalCluster, Topology
@@ -75,6 +76,7 @@ class Scenario:
         self.history: History = self.session.history
         self.injector = FaultInjector(self.session, self.cluster, self.generator)
         self.drivers = JavaDrivers(options.executable, options.directory, security)
+        self._positive_sample_counts: dict[str, int] = {}
         self.kafka = KafkaClients(self.session, self.drivers, self.cluster.kafka_addresses)
 
     def select_options(self, role: str, security_options: list[str]) -> list[str]:
@@ -93,7 +95,7 @@ class Scenario:
 
     def count_evidence(self) -> dict[str, int]:
         """The scenario fails if a count is 0."""
-        evidence = {"changes of a head": self.count_head_changes()}
+        evidence = {"changes of a head": self.count_head_changes()} | self._positive_sample_counts
         if self.topology.has_kafka:
             records = [record for read in self.history.kafka_reads for record in read.records]
             evidence["Kafka records read"] = len(records)
@@ -190,6 +192,25 @@ class Scenario:
             yield
         finally:
             await set_links(True)
+
+    async def flap_links(self) -> None:
+        """Each short cut loses a few packets, which TCP then repeats."""
+        for _ in range(20):
+            servers = self.generator.sample(self.cluster.nodes + self.cluster.gateways, 2)
+            async with self.cut_links([servers[0].host], [servers[1].host], is_one_way=True):
+                await self.injector.sleep_up_to(0.2)
+            await self.injector.sleep_up_to(0.1)
+
+    async def sample_metric(self, processes: list[ServerProcess], name: str) -> None:
+        """A client that counts, as evidence, how often the gauge `name` is above 0."""
+        self._positive_sample_counts[name], generator = 0, self.create_generator()
+        while not self.session.is_stopping:
+            await asyncio.sleep(2)
+            host, port = generator.choice(processes).address.split(":")
+            arguments = (self.session.security, f"{host}:{int(port) + 2}", "/metrics", None)
+            for line in await asyncio.to_thread(fetch_http_lines, *arguments):
+                if line.startswith(name.encode()) and float(line.split()[-1]) > 0:
+                    self._positive_sample_counts[name] += 1
 
     async def isolate_head(self, peers: list[ServerProcess], is_one_way: bool = False) -> None:
         """The head still reaches the clients, which can therefore see a stale answer."""

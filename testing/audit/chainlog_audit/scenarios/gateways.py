@@ -14,6 +14,9 @@ from ..workload import Client
 from .base import Faults, Scenario, ScenarioError
 
 EXCLUDED_TOPIC = "excluded"
+# So low that the gateways space their writes at the load of the audit.
+COALESCING_RATE = 50
+WRITE_INTERVAL_METRIC = "chainlog_gateway_write_interval_seconds"
 # The documented takeover needs at most 1.3 s. The rest allows for a loaded machine.
 TAKEOVER_TIMEOUT_S = 10
 
@@ -29,11 +32,12 @@ class GatewayScenario(Scenario):
         directory = self.options.directory / "gateway-security"
         limit = ["--gateway", "--allow", "append,read", "--topics", f"audit,{CHECKPOINT_TOPIC}"]
         create_certificate(self.options.executable, directory, self.host_addresses, *limit)
-        return ["--security-dir", str(directory)]
+        return ["--security-dir", str(directory), "--coalescing-rate", str(COALESCING_RATE)]
 
     async def prepare_clients(self) -> list[Client]:
         await self.run_chainlog("topic", "create", EXCLUDED_TOPIC, "--logs", "1")
-        return await super().prepare_clients()
+        sampler = self.sample_metric(self.cluster.gateways, WRITE_INTERVAL_METRIC)
+        return [*await super().prepare_clients(), sampler]
 
     def list_faults(self) -> Faults:
         faults: Faults = [
@@ -46,6 +50,7 @@ class GatewayScenario(Scenario):
             ("pause_gateways_and_kill_head", self._pause_gateways_and_kill_head),
             ("kill_all_gateways", partial(stop_processes, self.cluster.gateways)),
             ("pause_all_nodes", self._pause_all_nodes),
+            ("flap_links", self.flap_links),
             ("cut_head_from_gateways", partial(self.isolate_head, self.cluster.gateways)),
             ("cut_head_from_nodes", partial(self.isolate_head, self.cluster.nodes)),
             ("use_excluded_topic", self._use_excluded_topic),

@@ -4,7 +4,7 @@ import asyncio
 
 from ..processes import stop_processes
 from ..session import JsonObject, Session
-from .base import Faults
+from .base import Faults, ScenarioError
 from .gaps import GapScenario
 
 
@@ -41,16 +41,35 @@ class LossScenario(GapScenario):
         await stop_processes(nodes)
         self.cluster.start_processes()
         await self.retry_appends(session)
+        await self._wipe_head(session)
+        await self.retry_appends(session)
+        await self.record_logs(session, self._kept_offsets)
+        await self._trim_inside_gap(session)
+        for log in session.routes:
+            await self.run_chainlog("log", "compare", "--topic", session.topic, "--log", str(log))
+
+    async def _trim_inside_gap(self, session: Session) -> None:
+        offset = self.session.end_offsets[0] + 1
+        expected_rows = [row for row in (await self.read_logs())[0] if row["offset"] >= offset]
+        await session.apply_change(
+            type="TrimLog", topic=session.topic, log=0, offset=offset, preview=False
+        )
+        await self._wipe_head(session)
+        if (rows := (await self.read_logs())[0]) != expected_rows:
+            raise ScenarioError(
+                f"after a trim to {offset=}: {len(rows)} of {len(expected_rows)} rows"
+            )
+
+    async def _wipe_head(self, session: Session) -> None:
+        """Returns once the gaps have been copied to another node, or to the same one."""
         await session.wait_for_status(lambda status: status["whole"])
-        head = next(node for node in nodes if node.address == session.get_head(0))
+        head = next(node for node in self.cluster.nodes if node.address == session.get_head(0))
+        epoch = session.routes[0].epoch
         await stop_processes([head])
         head.wipe_directory()
         head.start_process()
-        await self.retry_appends(session)
+        await session.wait_for_status(lambda _: session.routes[0].epoch > epoch)
         await session.wait_for_status(lambda status: status["whole"])
-        await self.record_logs(session, self._kept_offsets)
-        for log in session.routes:
-            await self.run_chainlog("log", "compare", "--topic", session.topic, "--log", str(log))
 
     async def _accept_loss(self, session: Session, log: JsonObject) -> None:
         request = {"type": "AcceptDataLoss", "topic": log["topic"], "log": log["log"]}

@@ -37,6 +37,7 @@ class NetworkScenario(Scenario):
             ("cut_from_nodes", partial(self.isolate_head, cluster.nodes)),
             ("cut_from_controllers", partial(self.isolate_head, cluster.controllers)),
             ("drop_sent_packets", partial(self.isolate_head, cluster.processes, True)),
+            ("flap_links", self.flap_links),
             ("cut_one_link", self._cut_one_link),
             ("drop_responses_and_kill", self._drop_responses_and_kill),
             ("split_nodes", self._split_nodes),
