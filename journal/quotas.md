@@ -42,7 +42,10 @@ Each new head began with a full burst, and the Java client ended its pause at ea
 | A new head starts without credit | A sender below its quota would be delayed for the backlog of the failover. |
 | **The credit accrues from the time of the log's last entry, and the client keeps its pause** | Chosen. The outage earns what its backlog needs. |
 
-The test then got 118 to 124 kB/s: each failover forgets about three appends of 10 kB, whatever the rate. I had expected at most 115.
+The test then got 118 to 124 kB/s: each failover forgets about three appends of 10 kB, whatever the rate. I had expected at most 115, and raised the test's limit, which was wrong.
+
+A second attempt charged each sender's cached entries at the end of the log as its debt, and gained nothing: 106 to 117 appends against a limit of 103. A trace then showed credits of 506 to 677 ms after much shorter gaps.
+The age of the last entry was the difference of two nodes' wall clocks. It now comes from the replica's own monotonic clock, and the test has its limit of 115% again.
 
 ## Measurements
 

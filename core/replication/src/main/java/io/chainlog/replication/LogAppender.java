@@ -11,10 +11,12 @@ public final class LogAppender {
   private final Scheduler scheduler;
   private final RateMeter appendedBytes;
   private final RateMeter appendedEntries;
+  private long lastEntryNanos;
 
   public LogAppender(LogStore log, Scheduler scheduler) {
     this.log = log;
     this.scheduler = scheduler;
+    lastEntryNanos = scheduler.getMonotonicNanos();
     appendedBytes = new RateMeter(scheduler.getMonotonicNanos());
     appendedEntries = new RateMeter(scheduler.getMonotonicNanos());
   }
@@ -23,6 +25,17 @@ public final class LogAppender {
     log.appendBatch(batch);
     appendedBytes.addAmount(batch.getByteCount());
     appendedEntries.addAmount(batch.getEntryCount());
+    if (!batch.isMarker()) {
+      lastEntryNanos = scheduler.getMonotonicNanos();
+    }
+  }
+
+  /**
+   * Returns when this replica last got entries, or when it was opened. Their timestamps are from
+   * another node's clock, which may differ by {@link io.chainlog.cluster.ClusterTime#MAX_SKEW_MS}.
+   */
+  public long getLastEntryNanos() {
+    return lastEntryNanos;
   }
 
   /** Raises the commit offset, unless it already covers {@code commitOffset}. */

@@ -161,10 +161,7 @@ final class ReplicaParts {
             node.getAppendBudget(),
             node.getSealPacer(),
             new QuotaEnforcer(
-                node.getTable(),
-                log.getLogId(),
-                node::getNowNanos,
-                () -> node.getClock().readTimestampMs() - log.getLastTimestampMs()),
+                node.getTable(), log.getLogId(), node::getNowNanos, appender::getLastEntryNanos),
             node.getLatencies(),
             requestIds,
             node::hasMajorityContact,

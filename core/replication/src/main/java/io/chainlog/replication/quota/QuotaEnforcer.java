@@ -38,7 +38,7 @@ public final class QuotaEnforcer {
   private final ChainTable table;
   private final int logId;
   private final LongSupplier nanoClock;
-  private final LongSupplier idleMsSupplier;
+  private final LongSupplier lastEntryNanos;
   private final Map<Key, SharedRateLimit> limits = new HashMap<>();
   private final SenderMeter meter;
   private long sweepNanos;
@@ -46,10 +46,10 @@ public final class QuotaEnforcer {
   /** An earlier head may have used the quotas up to this time. Empty until the first append. */
   private OptionalLong creditStartNanos = OptionalLong.empty();
 
-  /** {@code idleMsSupplier} returns the age of the log's last entry. */
+  /** {@code lastEntryNanos} returns when the replica got the log's last entry. */
   public QuotaEnforcer(
-      ChainTable table, int logId, LongSupplier nanoClock, LongSupplier idleMsSupplier) {
-    this.idleMsSupplier = idleMsSupplier;
+      ChainTable table, int logId, LongSupplier nanoClock, LongSupplier lastEntryNanos) {
+    this.lastEntryNanos = lastEntryNanos;
     this.table = table;
     this.logId = logId;
     this.nanoClock = nanoClock;
@@ -63,8 +63,7 @@ public final class QuotaEnforcer {
    */
   public @Nullable String chargeAppend(ClientConnection connection, AppendView append) {
     if (creditStartNanos.isEmpty()) {
-      long idleMs = Math.clamp(idleMsSupplier.getAsLong(), 0, MAX_DELAY_MS);
-      creditStartNanos = OptionalLong.of(nanoClock.getAsLong() - idleMs * 1_000_000);
+      creditStartNanos = OptionalLong.of(lastEntryNanos.getAsLong());
     }
     QuotaTable quotas = table.getQuotas();
     TopicDescriptor topic = quotas.isEmpty() ? null : table.findTopicOfLog(logId);

@@ -96,9 +96,8 @@ class QuotaScenarioTest extends Scenario {
 
     double seconds = (cluster.getLoop().getNowNanos() - startNanos) / 1e9;
     int expectedCount = (int) (seconds * RATE / PAYLOAD_BYTES);
-    // A new head does not know the debt of the grace and of the appends in flight.
     assertThat(floodResults.size() - earlierCount)
-        .isBetween(expectedCount * 9 / 10, expectedCount + 4 * failoverCount);
+        .isBetween(expectedCount * 9 / 10, expectedCount * 115 / 100);
   }
 
   @RepeatedTest(REPETITION_COUNT)
