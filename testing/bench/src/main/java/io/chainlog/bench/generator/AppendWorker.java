@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,15 @@ import org.jspecify.annotations.Nullable;
 final class AppendWorker {
   /** Arrivals closer together than this share one wake-up. The delay counts in their latency. */
   private static final long MIN_TIMER_NANOS = 100_000;
+
+  /**
+   * A thread of a load machine with this rate sleeps between rounds, instead of waking for each
+   * arrival, response and timer. On a virtual machine, those wake-ups cost more than the appends.
+   * An arrival and a response each wait for half a round on average, which counts in the latency.
+   */
+  private static final double MIN_PACED_RATE_PER_S = 1500;
+
+  private static final long ROUND_NANOS = 1_000_000;
 
   /** After this many arrivals the thread reads its sockets before it continues. */
   private static final int MAX_ARRIVALS_PER_WAKEUP = 128;
@@ -45,6 +55,7 @@ final class AppendWorker {
 
   private RunClock clock = new RunClock(0);
   private @Nullable QuerySender queries;
+  private double rateShare;
   private boolean closed;
 
   private record ArrivalStream(PoissonArrivals arrivals, LongConsumer action) {}
@@ -100,9 +111,9 @@ final class AppendWorker {
     sender.setResultListener(this::fillClosedLoopWindow);
     var querySender = new QuerySender(context, history, sender, measurements, clock);
     queries = querySender;
-    double share = clients.isEmpty() ? 0 : cumulativeShares[cumulativeShares.length - 1];
+    rateShare = clients.isEmpty() ? 0 : cumulativeShares[cumulativeShares.length - 1];
     double clientShare = (double) clients.size() / workload.clients().count();
-    addStream("appends", phase -> phase.appendsPerS() * share, this::submitArrival);
+    addStream("appends", phase -> phase.appendsPerS() * rateShare, this::submitArrival);
     addStream(
         "latest offsets",
         _ -> workload.readers().latestOffsetPerS() * clientShare,
@@ -176,9 +187,27 @@ final class AppendWorker {
       measurements.getSecond(firstDueNanos).generatorDelays.recordNanos(nowNanos - firstDueNanos);
     }
     long nextNanos = next.arrivals().getNextNanos();
-    if (nextNanos != PoissonArrivals.NEVER) {
+    if (nextNanos == PoissonArrivals.NEVER) {
+      return;
+    }
+    if (nextNanos > nowNanos && isPaced(nowNanos)) {
+      // This task follows those that write the appends, and the timer follows the next poll.
+      getThread()
+          .execute(
+              () -> {
+                LockSupport.parkNanos(nowNanos + ROUND_NANOS - clock.getTimeNanos());
+                scheduleTask(nowNanos, this::handleArrivals);
+              });
+    } else {
       scheduleTask(Math.max(nextNanos, nowNanos + MIN_TIMER_NANOS), this::handleArrivals);
     }
+  }
+
+  private boolean isPaced(long nowNanos) {
+    return context.plan().getShard().count() > 1
+        && nowNanos >= 0
+        && workload.phases().get(workload.findPhaseIndex(nowNanos)).appendsPerS() * rateShare
+            >= MIN_PACED_RATE_PER_S;
   }
 
   private void submitArrival(long intendedNanos) {

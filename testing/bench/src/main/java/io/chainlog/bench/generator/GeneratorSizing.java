@@ -55,8 +55,10 @@ record GeneratorSizing(
     Workload workload = plan.getWorkload();
     Shard shard = plan.getShard();
     int coreCount = Runtime.getRuntime().availableProcessors();
-    // One of several shards has a machine of its own.
-    int maxThreadCount = Math.max(1, shard.count() > 1 ? coreCount - 1 : coreCount / 2);
+    // One of several shards has a machine of its own. Behind gateways few connections are replaced,
+    // and more threads would only compete with the readers and the kernel.
+    boolean needsAllCores = shard.count() > 1 && workload.cluster().gateways() == 0;
+    int maxThreadCount = Math.max(1, needsAllCores ? coreCount - 1 : coreCount / 2);
     // A gateway and its spare, or a head and two followers for each log; and one for route queries.
     long connectionsPerClient =
         1L
