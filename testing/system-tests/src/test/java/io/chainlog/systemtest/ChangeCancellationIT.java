@@ -7,12 +7,40 @@ import io.chainlog.cluster.admin.ChangeId;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
 import io.chainlog.systemtest.support.Cli;
+import io.chainlog.systemtest.support.CommandResult;
+import io.chainlog.systemtest.support.InterceptingProxy;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The command that a timed-out change advises. */
+/** Changes whose response does not arrive. */
 final class ChangeCancellationIT {
+  @Test
+  void repeatsChangeWhoseResponseIsLostAndAppliesItOnce(@TempDir Path directory) throws Exception {
+    var options = createOptions(directory, 3, 1).setControllerCount(1);
+    var hasLostResponse = new AtomicBoolean();
+    try (var cluster = LocalCluster.startCluster(options.build());
+        var proxy =
+            new InterceptingProxy(
+                cluster.getBootstrap().getFirst(),
+                _ -> {},
+                response ->
+                    response.contains("\"applied\":true") && !hasLostResponse.getAndSet(true))) {
+      Cli cli = Cli.createCli(cluster);
+      cli.runCommand("topic create parcels --logs 1").getLines();
+
+      // A second execution would fail, because the topic no longer exists.
+      CommandResult result =
+          cli.withVariable("CHAINLOG_BOOTSTRAP", proxy.getAddress())
+              .runCommand("topic delete parcels --yes --timeout 90s");
+
+      assertThat(hasLostResponse).isTrue();
+      assertThat(result.status()).as(result.error()).isZero();
+      assertThat(cli.runCommand("topic list").output()).doesNotContain("parcels");
+    }
+  }
+
   @Test
   void givesFinalAnswerAfterUnknownOutcome(@TempDir Path directory) {
     var options = createOptions(directory, 3, 1).setControllerCount(1);

@@ -12,8 +12,12 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
-/** Sends admin requests through any node, and retries them while no controller leads. */
+/**
+ * Sends admin requests through any node, and retries them while no controller leads or if the
+ * response is lost. That is safe, because each change has a request id.
+ */
 public final class AdminClient {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
@@ -71,25 +75,32 @@ public final class AdminClient {
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     CompletableFuture<String> answer = client.sendAdminRequest(json);
     while (true) {
-      AdminResponse response = awaitResponse(answer);
-      if (!(response instanceof AdminResponse.Failure failure)) {
+      AdminResponse response = awaitResponse(answer, deadlineNs);
+      if (response instanceof AdminResponse.Failure failure) {
+        if (failure.code() != AdminResponse.Code.UNAVAILABLE
+            || System.nanoTime() - deadlineNs > 0) {
+          throw new AdminRequestException(failure.code(), explainRefusal(failure.message()));
+        }
+      } else if (response != null) {
         return responseType.cast(response);
-      }
-      if (failure.code() != AdminResponse.Code.UNAVAILABLE || System.nanoTime() - deadlineNs > 0) {
-        throw new AdminRequestException(failure.code(), explainRefusal(failure.message()));
       }
       LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
       answer = client.resendAdminRequest(json);
     }
   }
 
-  private static AdminResponse awaitResponse(CompletableFuture<String> answer) {
+  /** Returns null if no node has responded, and {@code deadlineNs} allows another attempt. */
+  private static @Nullable AdminResponse awaitResponse(
+      CompletableFuture<String> answer, long deadlineNs) {
     try {
       return AdminJson.decodeResponse(ClientFutures.awaitResult(answer));
     } catch (ChainlogException exception) {
       if (exception.getErrorCode() == ErrorCode.INVALID_ARGUMENT) {
         return new AdminResponse.Failure(
             AdminResponse.Code.INVALID_ARGUMENT, exception.getMessage());
+      }
+      if (exception.getErrorCode() == ErrorCode.UNAVAILABLE && System.nanoTime() - deadlineNs < 0) {
+        return null;
       }
       throw exception;
     }

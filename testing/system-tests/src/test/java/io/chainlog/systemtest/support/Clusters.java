@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,20 +64,8 @@ public final class Clusters {
   /** Resumes the logs whose only member has crashed and started again. All nodes must run. */
   public static void resumeSoleMembers(LocalCluster cluster) {
     Cli cli = Cli.createCli(cluster);
-    // A node closes its connections when it gets its first table, which can lose the response.
-    var hasUnknownOutcome = new AtomicBoolean();
     createWait("the first resumption")
-        .until(
-            () -> {
-              CommandResult result = cli.runCommand("log resume --all --yes");
-              if (result.error().contains("may have been executed")) {
-                hasUnknownOutcome.set(true);
-              }
-              return result.status() == 0
-                  || (hasUnknownOutcome.get()
-                      && cluster.fetchStatus().logs().stream()
-                          .allMatch(log -> log.state() == LogStatus.State.WHOLE));
-            });
+        .until(() -> cli.runCommand("log resume --all --yes").status() == 0);
     createWait("the end of all waits")
         .until(
             () -> {
