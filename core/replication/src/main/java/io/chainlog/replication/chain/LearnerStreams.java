@@ -43,9 +43,10 @@ final class LearnerStreams {
     senders.values().forEach(StreamSender::handleTick);
   }
 
-  void flushStreams() {
+  /** A large batch that ends above {@code largeBatchEndOffset} waits. */
+  void flushStreams(long largeBatchEndOffset) {
     for (StreamSender sender : senders.values()) {
-      sender.flushStream(PeerMessage.NO_OFFSET);
+      sender.flushStream(PeerMessage.NO_OFFSET, largeBatchEndOffset);
     }
   }
 

@@ -222,13 +222,15 @@ public final class MemberRole implements EpochRole {
       durableOffset = Math.min(durableOffset, receiver.getSourceDurableOffset());
     }
     if (successorStream != null) {
-      successorStream.flushStream(durableOffset);
+      successorStream.flushStream(durableOffset, Long.MAX_VALUE);
     } else if (durableOffset > announcedCommitOffset) {
       announcedCommitOffset = durableOffset;
       heartbeats.sendToMembers(new PeerMessage.Commit(log.getLogId(), epoch, durableOffset));
       recordCommit(durableOffset);
     }
-    learnerStreams.flushStreams();
+    // Learners need only what has committed, and must not share the uplink with the successor's
+    // copy of a large batch. The tail has no successor.
+    learnerStreams.flushStreams(successorStream == null ? Long.MAX_VALUE : log.getCommitOffset());
   }
 
   @Override

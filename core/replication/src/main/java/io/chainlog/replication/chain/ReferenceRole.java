@@ -38,7 +38,7 @@ public final class ReferenceRole implements EpochRole {
 
   @Override
   public void flushMessages() {
-    learnerStreams.flushStreams();
+    learnerStreams.flushStreams(Long.MAX_VALUE);
   }
 
   @Override

@@ -42,6 +42,7 @@ final class StreamSender {
   private long sentDurableOffset = PeerMessage.NO_OFFSET;
   private long sentCommitOffset = PeerMessage.NO_OFFSET;
   private boolean progressDue;
+  private boolean isWithholding;
   private int remainingRecordCount;
 
   StreamSender(LogStore log, PeerMessenger messenger, long epoch, NodeIdentity follower) {
@@ -62,8 +63,10 @@ final class StreamSender {
   /**
    * Sends new records, and {@code durableOffset} if it has changed. The log's last term must be the
    * last one of the epoch's first member.
+   *
+   * @param largeBatchEndOffset a large batch that ends above it waits, with all later records
    */
-  void flushStream(long durableOffset) {
+  void flushStream(long durableOffset, long largeBatchEndOffset) {
     if (unansweredRequest != null) {
       answerRequest(unansweredRequest);
       unansweredRequest = null;
@@ -73,10 +76,12 @@ final class StreamSender {
     }
     LogPosition endPosition = log.getEndPosition();
     remainingRecordCount = MAX_RECORDS_PER_FLUSH;
+    isWithholding = false;
     while (sentPosition.isBefore(endPosition)
         && remainingRecordCount > 0
+        && !isWithholding
         && messenger.isPeerWritable(follower)) {
-      sentPosition = sendNextRecord(sentPosition);
+      sentPosition = sendNextRecord(sentPosition, largeBatchEndOffset);
     }
     if (progressDue || durableOffset != sentDurableOffset) {
       progressDue = false;
@@ -91,7 +96,7 @@ final class StreamSender {
 
   /** Returns whether records wait for room in the follower's connection, or for the next flush. */
   boolean isBlocked() {
-    return sentPosition != null && sentPosition.isBefore(log.getEndPosition());
+    return !isWithholding && sentPosition != null && sentPosition.isBefore(log.getEndPosition());
   }
 
   private void answerRequest(PeerMessage.Follow request) {
@@ -108,7 +113,7 @@ final class StreamSender {
     }
   }
 
-  private LogPosition sendNextRecord(LogPosition position) {
+  private LogPosition sendNextRecord(LogPosition position, long largeBatchEndOffset) {
     Marker marker = log.getEpochHistory().findMarkerAfter(position.epoch());
     if (marker != null && marker.position().offset() == position.offset()) {
       return sendMarker(position, marker.position().epoch(), marker.continuesTerm());
@@ -118,9 +123,17 @@ final class StreamSender {
       return sendSkip(position);
     }
     // The history has dropped the marker of a committed batch with a higher epoch.
-    return batch.getEpoch() > position.epoch()
-        ? sendMarker(position, batch.getEpoch(), /* continuesTerm= */ true)
-        : sendBatch(position, batch, /* continuesTerm= */ false);
+    if (batch.getEpoch() > position.epoch()) {
+      return sendMarker(position, batch.getEpoch(), /* continuesTerm= */ true);
+    }
+    if (batch.getByteCount() > 2 * RecordBatch.TARGET_BYTES) {
+      if (batch.getEndOffset() > largeBatchEndOffset) {
+        isWithholding = true;
+        return position;
+      }
+      messenger = messenger.getLargeBatchMessenger();
+    }
+    return sendBatch(position, batch, /* continuesTerm= */ false);
   }
 
   private LogPosition sendMarker(LogPosition position, long markerEpoch, boolean continuesTerm) {
@@ -130,9 +143,6 @@ final class StreamSender {
 
   private LogPosition sendBatch(LogPosition position, RecordBatch batch, boolean continuesTerm) {
     remainingRecordCount--;
-    if (batch.getByteCount() > 2 * RecordBatch.TARGET_BYTES) {
-      messenger = messenger.getLargeBatchMessenger();
-    }
     messenger.sendMessage(
         follower,
         new PeerMessage.Replicate(log.getLogId(), epoch, position.epoch(), batch, continuesTerm));

@@ -192,6 +192,31 @@ class SlowLinkScenarioTest extends LoadScenario {
     assertThat(getChain().epoch()).as("epoch during the transfer").isEqualTo(1);
   }
 
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void sendsUncommittedLargeBatchFromAHeadOnlyToItsSuccessor() {
+    startClusterWithVerySlowLinks();
+    var receiverIndexes = new HashSet<Integer>();
+    network.dropMessages(
+        (from, to, message) -> {
+          if (message instanceof PeerMessage.Replicate replicate
+              && replicate.batch().getByteCount() > 1 << 20
+              && replicate.batch().getEndOffset() > log.getCommitOffset()) {
+            List<String> members =
+                log.findConfiguration(replicate.epoch()).members().stream()
+                    .map(member -> member.identity().nodeId())
+                    .toList();
+            if (members.size() > 1 && members.getFirst().equals(from)) {
+              receiverIndexes.add(members.indexOf(to));
+            }
+          }
+          return false;
+        });
+
+    var _ = appendWithin(LOG_ID, 1 << 20, 20_000);
+
+    assertThat(receiverIndexes).containsExactly(1);
+  }
+
   private void startClusterWithVerySlowLinks() {
     startChain(3);
     cluster.addNode();
