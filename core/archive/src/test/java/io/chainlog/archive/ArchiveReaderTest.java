@@ -9,6 +9,7 @@ import io.chainlog.archive.serve.ArchiveReader;
 import io.chainlog.archive.store.MemoryObjectStore;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.upload.LogUploader;
+import io.chainlog.client.LogEntry;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.archive.ArchiveReference;
@@ -19,6 +20,7 @@ import io.chainlog.testkit.ManualScheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -134,6 +136,41 @@ class ArchiveReaderTest extends ArchiveFixture implements ArchiveExecutor {
     assertThat(findRequest("client-1", 5001)).asString().contains("continues");
     assertThat(finishSearch("client-1", 5001)).isEqualTo(1);
     assertThat(finishSearch("client-1", 5002)).isEqualTo(-1);
+  }
+
+  @Test
+  void findsManyRandomRequestIdsInOneScan() {
+    log.objectBytes = 20_000;
+    var random = new Random(1);
+    for (int index = 0; index < 5000; index++) {
+      log.nextRequestId = random.nextLong(Long.MAX_VALUE / 2);
+      log.appendBatches(1);
+    }
+    log.uploadAll(store);
+    long startBytes = store.getReadByteCount();
+    assertThat(finishSearch("client-0", log.listEntries().getFirst().getRequestId())).isZero();
+    long scanBytes = store.getReadByteCount() - startBytes;
+    var waiting = new ArrayList<>(log.listEntries().subList(1, 101));
+
+    for (int round = 0; round < 20; round++) {
+      for (LogEntry entry : List.copyOf(waiting)) {
+        reader.findRequest(
+            REFERENCE,
+            List.of(getRange()),
+            entry.getClientId().getBytes(UTF_8),
+            entry.getRequestId(),
+            result -> {
+              if (result instanceof ArchiveResult.Success<Long>(Long offset)) {
+                assertThat(offset).isEqualTo(entry.getOffset());
+                waiting.remove(entry);
+              }
+            });
+      }
+      runTasks();
+    }
+
+    assertThat(waiting).isEmpty();
+    assertThat(store.getReadByteCount() - startBytes).isLessThan(4 * scanBytes);
   }
 
   @ParameterizedTest

@@ -54,8 +54,7 @@ public final class LogCompactor {
         new CompactionInput(
             topic, log, range, client.awaitResult(SnapshotLog.fetchState(client, log)));
     if (input.needsTrim()) {
-      trimLogs(input.snapshots(), base.revision());
-      return Step.TRIM;
+      return trimLogs(input.snapshots(), base.revision()) ? Step.TRIM : Step.NOTHING;
     }
     var trigger = new CompactionTrigger(client, input, base.timeMs());
     long limitOffset = trigger.findLimitOffset();
@@ -73,16 +72,22 @@ public final class LogCompactor {
     return input.isDamaged() ? Step.RECOVERED_SNAPSHOT : Step.SNAPSHOT;
   }
 
-  /** The trim fails if an operator has given up a part of the snapshot log since the revision. */
-  private void trimLogs(SnapshotLog snapshots, long baseRevision) {
+  /**
+   * Returns false while the trim waits for the topic's archive. It fails if an operator has given
+   * up a part of the snapshot log since the revision.
+   */
+  private boolean trimLogs(SnapshotLog snapshots, long baseRevision) {
     SnapshotManifest manifest = snapshots.manifest();
-    sendRequest(
-        new AdminRequest.TrimCompactedLog(
-            snapshots.name().topic(),
-            snapshots.name().index(),
-            manifest.firstPageOffset(),
-            manifest.endOffset()),
-        new AdminCondition(0, baseRevision, 0));
+    AdminResponse response =
+        sendRequest(
+            new AdminRequest.TrimCompactedLog(
+                snapshots.name().topic(),
+                snapshots.name().index(),
+                manifest.firstPageOffset(),
+                manifest.endOffset(),
+                manifest.endPageOffset()),
+            new AdminCondition(0, baseRevision, 0));
+    return ((AdminResponse.Result) response).applied();
   }
 
   /** The caller's table may be old, and an operator may have raised a limit meanwhile. */

@@ -37,7 +37,7 @@ final class CompactedTopicTest {
   @Test
   void refusesTheTrimOfACompactionForAnOrdinaryTopic() {
     cluster.assertRefusal(
-        cluster.sendAdmin(new AdminRequest.TrimCompactedLog(ModelCluster.TOPIC, 0, 0, 0)),
+        cluster.sendAdmin(new AdminRequest.TrimCompactedLog(ModelCluster.TOPIC, 0, 0, 0, 0)),
         "has no snapshots");
   }
 

@@ -4,7 +4,9 @@ import static io.chainlog.systemtest.support.Clusters.createWait;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.cluster.OffsetReservation;
@@ -93,6 +95,71 @@ final class ArchiveRestoreIT {
         checkResumptionAndExpiry(cluster, cli, archivedEntries);
       }
     }
+  }
+
+  /** The archive begins after a compaction, and has a second one. */
+  @Test
+  void restoresACompactedTopic() throws Exception {
+    String url = directory.resolve("archive").toUri().toString();
+    String readCommand = "read --topic tariffs --log 0 --json";
+    List<JsonNode> entries;
+    try (LocalCluster cluster = startSingleNode("production");
+        ChainlogClient client = connectClient(cluster)) {
+      Cli cli = Cli.createCli(cluster);
+      cli.runCommand(
+              "topic create tariffs --logs 1 --chain-length 1 --min-chain-length 1 --config cleanup.policy=compact --config min.compaction.lag.ms=0 --config max.compaction.lag.ms=0")
+          .assertSuccess();
+      appendAndCompact(client, 0, 40);
+      cli.runCommand("topic set-archive tariffs %s --yes".formatted(url)).assertSuccess();
+      startProcess(cli.createProcessBuilder("archive run --interval 200ms"));
+      appendAndCompact(client, 100, 20);
+      waitUntilArchived(cluster);
+      entries = cli.runCommand(readCommand).parseJsonLines();
+      killProcesses();
+    }
+    try (LocalCluster cluster = startSingleNode("restored");
+        ChainlogClient client = connectClient(cluster)) {
+      Cli cli = Cli.createCli(cluster);
+      cli.runCommand("archive restore %s --topic tariffs --yes".formatted(url)).assertSuccess();
+
+      assertThat(cli.runCommand(readCommand).parseJsonLines()).hasSize(40).isEqualTo(entries);
+      assertThat(appendTariff(client, 0, 0).errorCode()).isEqualTo(ErrorCode.REQUEST_UNDECIDABLE);
+      // The restored log has the trim offset of its last object, which may precede this entry.
+      assertThat(appendTariff(client, 100, 0))
+          .satisfiesAnyOf(
+              retry -> assertThat(retry.errorCode()).isEqualTo(ErrorCode.REQUEST_EXPIRED),
+              retry -> assertThat(retry.getOffsetOrThrow()).isEqualTo(80));
+      cli.runCommand("archive resume --yes").assertSuccess();
+      startProcess(cli.createProcessBuilder("archive run --interval 200ms"));
+      appendAndCompact(client, 200, 1);
+      waitUntilArchived(cluster);
+      cli.runCommand("archive verify").assertSuccess();
+    }
+  }
+
+  private LocalCluster startSingleNode(String name) {
+    return LocalCluster.startCluster(
+        Clusters.createOptions(directory.resolve(name), 1, 0).setControllerCount(1).build());
+  }
+
+  /** Writes each key twice. */
+  private static void appendAndCompact(ChainlogClient client, int firstRequestId, int keyCount) {
+    for (int index = 0; index < 2 * keyCount; index++) {
+      var _ = appendTariff(client, firstRequestId + index, index % keyCount).getOffsetOrThrow();
+    }
+    createWait("a snapshot of all but the last entry")
+        .until(
+            () -> client.getOffsetRange(new LogName("tariffs", 0)).join(),
+            range -> range.getCompactedOffset() == range.latestOffset() - 1);
+  }
+
+  private static AppendResult appendTariff(ChainlogClient client, int requestId, int keyIndex) {
+    return client
+        .append(
+            Destination.ofKey("tariffs", "depot-" + keyIndex),
+            requestId,
+            createPayload("tariffs", requestId))
+        .join();
   }
 
   /** Returns the entries of log 0. */

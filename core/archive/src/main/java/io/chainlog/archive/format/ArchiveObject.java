@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
@@ -128,14 +129,34 @@ public final class ArchiveObject {
 
   /** Returns the row with the client's highest request id up to {@code maxRequestId}, or null. */
   public @Nullable RequestRow findRequestRow(ByteBuffer clientId, long maxRequestId) {
-    for (ObjectFooter.RequestIdPage page : footer.requestIdPages().reversed()) {
-      if (RequestIdRun.compareRows(page.clientId(), page.requestId(), clientId, maxRequestId)
-          <= 0) {
-        return RequestIdRun.findRow(
-            readSections(List.of(page.section())).getFirst(), clientId, maxRequestId);
-      }
+    RequestRow found = null;
+    for (RequestRow row :
+        readRequestRows(findRequestPageIndex(clientId, maxRequestId))
+            .getOrDefault(clientId, List.of())) {
+      found = row.requestId() <= maxRequestId ? row : found;
     }
-    return null;
+    return found;
+  }
+
+  /** Returns the only page that can have the request, or -1. */
+  public int findRequestPageIndex(ByteBuffer clientId, long requestId) {
+    List<ObjectFooter.RequestIdPage> pages = footer.requestIdPages();
+    int index = pages.size() - 1;
+    while (index >= 0
+        && RequestIdRun.compareRows(
+                pages.get(index).clientId(), pages.get(index).requestId(), clientId, requestId)
+            > 0) {
+      index--;
+    }
+    return index;
+  }
+
+  /** Returns each client's ascending rows in a page, and none for the index -1. */
+  public Map<ByteBuffer, List<RequestRow>> readRequestRows(int pageIndex) {
+    return pageIndex < 0
+        ? Map.of()
+        : RequestIdRun.decodePage(
+            readSections(List.of(footer.requestIdPages().get(pageIndex).section())).getFirst());
   }
 
   /** Adds the request ids of the entries in {@code ranges}, without reading a block. */

@@ -10,10 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets of an object's requests, sorted by client id and request id. Being part of the
@@ -83,22 +83,18 @@ final class RequestIdRun {
         : Integer.compare(clientId.remaining(), otherClientId.remaining());
   }
 
-  /** Returns the row of {@code page} with the client's highest id up to {@code maxRequestId}. */
-  static @Nullable RequestRow findRow(byte[] page, ByteBuffer clientId, long maxRequestId) {
-    RequestRow found = null;
+  static Map<ByteBuffer, List<RequestRow>> decodePage(byte[] page) {
+    var groups = new LinkedHashMap<ByteBuffer, List<RequestRow>>();
     for (ByteBuffer input = ByteBuffer.wrap(page); input.hasRemaining(); ) {
-      boolean isSameClient = ObjectFooter.decodeClientId(input).equals(clientId);
-      long requestId = 0;
-      long offset = 0;
+      var rows = new ArrayList<RequestRow>();
+      groups.put(ObjectFooter.decodeClientId(input), rows);
+      var row = new RequestRow(0, 0);
       for (int count = input.getInt(); count > 0; count--) {
-        requestId += input.getLong();
-        offset += input.getLong();
-        if (isSameClient && requestId <= maxRequestId) {
-          found = new RequestRow(requestId, offset);
-        }
+        row = new RequestRow(row.requestId() + input.getLong(), row.offset() + input.getLong());
+        rows.add(row);
       }
     }
-    return found;
+    return groups;
   }
 
   /** Differences between rows compress to a few bits. */
@@ -115,17 +111,11 @@ final class RequestIdRun {
 
   /** Adds the ids of {@code page} whose offsets are in {@code ranges}. */
   static void collectIds(byte[] page, List<OffsetRange> ranges, RequestIdSet ids) {
-    for (ByteBuffer input = ByteBuffer.wrap(page); input.hasRemaining(); ) {
-      ByteBuffer clientId = ObjectFooter.decodeClientId(input);
-      long requestId = 0;
-      long offset = 0;
-      for (int count = input.getInt(); count > 0; count--) {
-        requestId += input.getLong();
-        offset += input.getLong();
-        if (OffsetRanges.findRange(ranges, offset) != null) {
-          ids.addId(clientId, requestId);
-        }
-      }
-    }
+    decodePage(page)
+        .forEach(
+            (clientId, rows) ->
+                rows.stream()
+                    .filter(row -> OffsetRanges.findRange(ranges, row.offset()) != null)
+                    .forEach(row -> ids.addId(clientId, row.requestId())));
   }
 }

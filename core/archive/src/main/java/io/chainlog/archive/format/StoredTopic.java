@@ -25,7 +25,7 @@ public record StoredTopic(
 
   /** Returns the ids of all archived topics that have had {@code name}. */
   public static List<Long> listTopicIds(ObjectStore store, String name) {
-    return TopicNames.PATTERN.matcher(name).matches()
+    return TopicNames.PATTERN.matcher(TopicNames.removeSnapshotSuffix(name)).matches()
         ? JsonDocuments.listIds(store, TOPICS_DIRECTORY + name + "/")
         : List.of();
   }

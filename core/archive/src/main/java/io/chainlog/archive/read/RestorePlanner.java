@@ -7,15 +7,17 @@ import io.chainlog.archive.format.StoredTopic;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.client.LogEntry;
+import io.chainlog.client.snapshot.SnapshotPage;
 import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.RestoredTopic;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Finds what an archive can restore of a topic. It reads a few objects of each log. */
 public final class RestorePlanner {
@@ -40,7 +42,42 @@ public final class RestorePlanner {
   public static RestoredTopic.RestoredLog planLog(ArchivedLog log, long untilMs) {
     List<OffsetRange> hiddenRanges =
         untilMs == Long.MAX_VALUE ? List.of() : findLaterOffsets(log, untilMs);
-    ArchiveEnd end = ArchiveEnds.findEnd(log, hiddenRanges);
+    return planEnd(log, ArchiveEnds.findEnd(log, hiddenRanges));
+  }
+
+  /**
+   * Plans the restore of a snapshot log up to its last snapshot that has only entries which {@code
+   * compactedLog} restores.
+   *
+   * @throws IllegalArgumentException if that snapshot has expired
+   */
+  public static RestoredTopic.RestoredLog planSnapshotLog(
+      ArchivedLog log, RestoredTopic.RestoredLog compactedLog) {
+    long maxOffset = Math.max(compactedLog.end().offset() - 1, compactedLog.startOffset());
+    ArchiveEnd end = ArchiveEnds.findEnd(log, List.of());
+    while (end != null) {
+      long offset = end.position().offset() - 1;
+      SnapshotPage page = SnapshotPage.decodePage(readEntry(log, offset));
+      if (page != null && page.manifest().endOffset() <= maxOffset) {
+        break;
+      }
+      long nextOffset = page == null ? offset : Math.min(offset, page.manifest().firstPageOffset());
+      end = ArchiveEnds.findEnd(log, OffsetRanges.createRanges(nextOffset, Long.MAX_VALUE));
+    }
+    return planEnd(log, end);
+  }
+
+  /** {@code offset} must not be in a gap. */
+  public static LogEntry readEntry(ArchivedLog log, long offset) {
+    ArchiveObject object = log.getObject(offset);
+    return object.readBlocks(List.of(object.getFooter().findBlock(offset))).getFirst().stream()
+        .filter(batch -> batch.getEndOffset() > offset)
+        .map(batch -> new LogEntry(batch, batch.findEntryIndex(offset), offset))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static RestoredTopic.RestoredLog planEnd(ArchivedLog log, @Nullable ArchiveEnd end) {
     long startOffset = log.getHistory().startOffset();
     if (end != null) {
       // Its archiver may have stopped before it had read the object back.
@@ -49,8 +86,8 @@ public final class RestorePlanner {
       log.checkPredecessor(last);
     } else if (log.getStartOffset() > startOffset) {
       throw new IllegalArgumentException(
-          "the entries of log %s from before %s have expired"
-              .formatted(log.getLocation(), Instant.ofEpochMilli(untilMs)));
+          "the entries of log %s up to the time of the restore have expired"
+              .formatted(log.getLocation()));
     }
     return new RestoredTopic.RestoredLog(
         log.getHistory().historyId(),

@@ -13,10 +13,15 @@ import io.chainlog.cluster.archive.ArchiveResult;
 import io.chainlog.protocol.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,59 +29,63 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It tries the object of the client's last match, and then a binary search, which succeeds if
  * the client's ids rise and it has appended steadily. Otherwise it reads every object, from the
- * last one down. Each call then advances by one step, so a search that nobody repeats ends. The
- * objects that a pass could not read are tried again in the next one.
+ * last one down. Each call then advances by one step, so a search that nobody repeats ends. A step
+ * looks for all requests of the log that are being searched. The objects that a pass could not read
+ * are tried again in the next one.
  */
 final class RequestSearch {
   private static final int MAX_RUNNING_COUNT = 4;
-  private static final int MAX_STATE_COUNT = 1024;
-  private static final int MAX_MATCH_COUNT = 64;
+  private static final int MAX_STATE_COUNT = 4096;
+  private static final int MAX_MATCH_COUNT = 256;
   private static final int OBJECTS_PER_STEP = 16;
-  private static final Progress FIRST_PASS = Progress.startPass(List.of());
 
   private record Client(ArchiveReference log, ByteBuffer clientId) {}
 
   private record RequestKey(Client client, long requestId) {}
 
-  /**
-   * A pass over the objects.
-   *
-   * @param searchedRanges offsets at which intact objects show that the request is absent
-   * @param nextOffset the pass continues below it
-   * @param problem names an object that the pass could not read
-   */
-  private record Progress(
-      List<OffsetRange> searchedRanges, long nextOffset, @Nullable String problem) {
-    static Progress startPass(List<OffsetRange> searchedRanges) {
-      return new Progress(searchedRanges, Long.MAX_VALUE, null);
+  /** The state of one request. Its fields are guarded by {@code searches}. */
+  private static final class Search {
+    final RequestKey request;
+    List<OffsetRange> ranges = List.of();
+
+    /** Offsets at which intact objects show that the request is absent. */
+    List<OffsetRange> searchedRanges = List.of();
+
+    /** The present pass continues below it. */
+    long nextOffset = Long.MAX_VALUE;
+
+    /** Names an object that the present pass could not read. */
+    @Nullable String problem;
+
+    long offset = -1;
+    long stepCount;
+
+    Search(RequestKey request) {
+      this.request = request;
     }
 
-    Progress addSearchedRange(long fromOffset, long toOffset) {
-      return new Progress(
-          OffsetRanges.mergeRanges(searchedRanges, OffsetRanges.createRanges(fromOffset, toOffset)),
-          fromOffset,
-          problem);
+    List<OffsetRange> listUnsearchedRanges() {
+      return offset >= 0 ? List.of() : OffsetRanges.subtractRanges(ranges, searchedRanges);
     }
 
-    Progress skipObject(long firstOffset, ArchiveIntegrityException failure) {
-      return new Progress(searchedRanges, firstOffset, failure.getMessage());
-    }
-
-    List<OffsetRange> selectPendingRanges(List<OffsetRange> ranges) {
+    List<OffsetRange> listPendingRanges() {
       return OffsetRanges.intersectRanges(
-          OffsetRanges.subtractRanges(ranges, searchedRanges),
-          OffsetRanges.createRanges(0, nextOffset));
+          listUnsearchedRanges(), OffsetRanges.createRanges(0, nextOffset));
+    }
+
+    void addSearchedRange(long fromOffset, long toOffset) {
+      searchedRanges =
+          OffsetRanges.mergeRanges(searchedRanges, OffsetRanges.createRanges(fromOffset, toOffset));
     }
   }
 
-  private record StepKey(RequestKey request, Progress progress) {}
+  private record StepKey(Search search, long stepCount) {}
 
-  /** {@code offset} is -1 if the step has not found the request. */
-  private record Step(long offset, Progress progress) {}
-
-  private final ResultCache<StepKey, Step> steps;
+  private final ResultCache<StepKey, Search> steps;
   private final Function<ArchiveReference, Function<ObjectStore, ArchivedLog>> openerFinder;
-  private final SequencedMap<RequestKey, Progress> searches = new LinkedHashMap<>();
+
+  /** Guarded by itself, because a step also advances the other searches of its log. */
+  private final SequencedMap<RequestKey, Search> searches = new LinkedHashMap<>();
 
   /** Guarded by itself, because the tasks of a client's further retries are already queued. */
   private final SequencedMap<Client, ArchiveObject> lastMatches = new LinkedHashMap<>();
@@ -97,51 +106,74 @@ final class RequestSearch {
       long requestId,
       Consumer<ArchiveResult<Long>> callback) {
     var request = new RequestKey(new Client(log, ByteBuffer.wrap(clientId)), requestId);
-    Progress progress = searches.getOrDefault(request, FIRST_PASS);
-    if (OffsetRanges.subtractRanges(ranges, progress.searchedRanges()).isEmpty()) {
-      callback.accept(new ArchiveResult.Success<>(-1L));
+    Search search;
+    StepKey key;
+    synchronized (searches) {
+      search = searches.containsKey(request) ? searches.get(request) : new Search(request);
+      putBounded(searches, request, search, MAX_STATE_COUNT);
+      search.ranges = ranges;
+      key = search.listUnsearchedRanges().isEmpty() ? null : new StepKey(search, search.stepCount);
+    }
+    if (key == null) {
+      callback.accept(finishStep(search));
       return;
     }
-    var span = new OffsetRange(ranges.getFirst().fromOffset(), ranges.getLast().toOffset());
-    Function<ArchivedLog, Step> search =
-        archive -> {
-          long offset = progress.equals(FIRST_PASS) ? guessOffset(archive, request, span) : -1;
-          return offset >= 0
-              ? new Step(offset, progress)
-              : scanObjects(archive, request, ranges, progress);
-        };
     steps.requestResult(
         new ResultCache.Task<>(
-            new StepKey(request, progress), log.url(), 1, openerFinder.apply(log).andThen(search)),
+            key, log.url(), 1, openerFinder.apply(log).andThen(archive -> runStep(archive, key))),
         result ->
             callback.accept(
-                switch (result) {
-                  case ArchiveResult.Success<Step>(Step step) ->
-                      step.offset() >= 0
-                          ? new ArchiveResult.Success<>(step.offset())
-                          : recordProgress(request, ranges, step.progress());
-                  case ArchiveResult.Failure<Step> failure ->
-                      new ArchiveResult.Failure<>(failure.message(), /* isCorrupt= */ false);
-                }));
+                result instanceof ArchiveResult.Failure<Search> failure
+                    ? new ArchiveResult.Failure<>(failure.message(), /* isCorrupt= */ false)
+                    : finishStep(search)));
   }
 
-  private ArchiveResult<Long> recordProgress(
-      RequestKey request, List<OffsetRange> ranges, Progress progress) {
-    boolean isPassComplete = progress.selectPendingRanges(ranges).isEmpty();
-    putBounded(
-        searches,
-        request,
-        isPassComplete ? Progress.startPass(progress.searchedRanges()) : progress,
-        MAX_STATE_COUNT);
-    if (OffsetRanges.subtractRanges(ranges, progress.searchedRanges()).isEmpty()) {
-      return new ArchiveResult.Success<>(-1L);
+  private ArchiveResult<Long> finishStep(Search search) {
+    synchronized (searches) {
+      if (search.listUnsearchedRanges().isEmpty()) {
+        return new ArchiveResult.Success<>(search.offset);
+      }
+      String problem = search.problem;
+      if (search.listPendingRanges().isEmpty()) {
+        search.nextOffset = Long.MAX_VALUE;
+        search.problem = null;
+      }
+      return new ArchiveResult.Failure<>(
+          problem != null
+              ? problem
+              : "the search for requestId=%d in %s continues"
+                  .formatted(search.request.requestId(), search.request.client().log().url()),
+          /* isCorrupt= */ false);
     }
-    return new ArchiveResult.Failure<>(
-        progress.problem() != null
-            ? progress.problem()
-            : "the search for requestId=%d in %s continues"
-                .formatted(request.requestId(), request.client().log().url()),
-        /* isCorrupt= */ false);
+  }
+
+  private Search runStep(ArchivedLog log, StepKey key) {
+    Search search = key.search();
+    List<OffsetRange> ranges = listPendingRanges(search);
+    if (key.stepCount() == 0 && !ranges.isEmpty()) {
+      var span = new OffsetRange(ranges.getFirst().fromOffset(), ranges.getLast().toOffset());
+      long offset = guessOffset(log, search.request, span);
+      synchronized (searches) {
+        search.offset = Math.max(search.offset, offset);
+      }
+    }
+    for (int count = 0; count < OBJECTS_PER_STEP; count++) {
+      ranges = listPendingRanges(search);
+      if (ranges.isEmpty()) {
+        break;
+      }
+      scanObject(log, search, ranges.getLast().toOffset());
+    }
+    synchronized (searches) {
+      search.stepCount++;
+    }
+    return search;
+  }
+
+  private List<OffsetRange> listPendingRanges(Search search) {
+    synchronized (searches) {
+      return search.listPendingRanges();
+    }
   }
 
   private long guessOffset(ArchivedLog log, RequestKey request, OffsetRange range) {
@@ -151,6 +183,7 @@ final class RequestSearch {
     }
     long lowOffset = range.fromOffset();
     long highOffset = range.toOffset();
+    boolean hasCheckedOrder = false;
     try {
       while (lowOffset < highOffset) {
         long offset = (lowOffset + highOffset) >>> 1;
@@ -166,10 +199,18 @@ final class RequestSearch {
           continue;
         }
         match = null;
-        RequestRow row = findRow(log, object, request);
+        RequestRow row = object.findRequestRow(request.client().clientId(), request.requestId());
+        row = row == null || log.findLostRange(row.offset()) != null ? null : row;
         if (row != null && row.requestId() == request.requestId()) {
+          recordMatch(request, object);
           return row.offset();
         } else if (row != null) {
+          // An object with ids on both sides of the request shows that they do not rise.
+          if (!hasCheckedOrder
+              && !row.equals(object.findRequestRow(request.client().clientId(), Long.MAX_VALUE))) {
+            return -1;
+          }
+          hasCheckedOrder = true;
           lowOffset = Math.max(lowOffset, object.getEnd().offset());
         } else {
           highOffset = Math.min(highOffset, object.getName().firstOffset());
@@ -181,57 +222,93 @@ final class RequestSearch {
     }
   }
 
-  private Step scanObjects(
-      ArchivedLog log, RequestKey request, List<OffsetRange> ranges, Progress start) {
-    Progress progress = start;
-    for (int count = 0; count < OBJECTS_PER_STEP; count++) {
-      List<OffsetRange> pendingRanges = progress.selectPendingRanges(ranges);
-      if (pendingRanges.isEmpty()) {
-        break;
+  /** Searches the object that ends at or after {@code endOffset}. */
+  private void scanObject(ArchivedLog log, Search search, long endOffset) {
+    if (endOffset <= log.getStartOffset()) {
+      synchronized (searches) {
+        search.addSearchedRange(0, endOffset);
       }
-      long endOffset = pendingRanges.getLast().toOffset();
-      if (endOffset <= log.getStartOffset()) {
-        progress = progress.addSearchedRange(0, endOffset);
-        continue;
-      }
-      ObjectName name = log.findName(endOffset - 1);
-      if (name == null) {
-        progress =
-            progress.skipObject(
-                log.getStartOffset(), log.createMissingFailure(log.getStartOffset()));
-        continue;
-      }
-      try {
-        ArchiveObject object = ArchiveObject.openObject(log.getStore(), name);
-        RequestRow row = findRow(log, object, request);
-        if (row != null && row.requestId() == request.requestId()) {
-          return new Step(row.offset(), progress);
-        }
-        long objectEndOffset = object.getEnd().offset();
-        if (objectEndOffset < endOffset) {
-          progress =
-              progress.skipObject(objectEndOffset, log.createMissingFailure(objectEndOffset));
-        }
-        progress = progress.addSearchedRange(name.firstOffset(), objectEndOffset);
-      } catch (ArchiveIntegrityException e) {
-        progress = progress.skipObject(name.firstOffset(), e);
-      }
+      return;
     }
-    return new Step(-1, progress);
+    ObjectName name = log.findName(endOffset - 1);
+    if (name == null) {
+      skipObject(search, log.getStartOffset(), log.createMissingFailure(log.getStartOffset()));
+      return;
+    }
+    try {
+      ArchiveObject object = ArchiveObject.openObject(log.getStore(), name);
+      searchObject(log, object, search);
+      long objectEndOffset = object.getEnd().offset();
+      if (objectEndOffset < endOffset) {
+        skipObject(search, objectEndOffset, log.createMissingFailure(objectEndOffset));
+      }
+    } catch (ArchiveIntegrityException e) {
+      skipObject(search, name.firstOffset(), e);
+    }
   }
 
-  /** Returns the client's highest row up to the request, unless its entry was given up. */
-  private @Nullable RequestRow findRow(ArchivedLog log, ArchiveObject object, RequestKey request) {
-    RequestRow row = object.findRequestRow(request.client().clientId(), request.requestId());
-    if (row == null || log.findLostRange(row.offset()) != null) {
-      return null;
-    }
-    if (row.requestId() == request.requestId()) {
-      synchronized (lastMatches) {
-        putBounded(lastMatches, request.client(), object, MAX_MATCH_COUNT);
+  /** Reads each page once for all searches that need it. A bad page stops only those. */
+  private void searchObject(ArchivedLog log, ArchiveObject object, Search caller) {
+    var range = new OffsetRange(object.getName().firstOffset(), object.getEnd().offset());
+    var searchesByPage = new TreeMap<Integer, Set<Search>>();
+    synchronized (searches) {
+      // The caller may have been evicted.
+      for (Search search : Stream.concat(Stream.of(caller), searches.values().stream()).toList()) {
+        RequestKey request = search.request;
+        if (request.client().log().equals(caller.request.client().log())
+            && !OffsetRanges.intersectRanges(search.listUnsearchedRanges(), List.of(range))
+                .isEmpty()) {
+          searchesByPage
+              .computeIfAbsent(
+                  object.findRequestPageIndex(request.client().clientId(), request.requestId()),
+                  _ -> new LinkedHashSet<>())
+              .add(search);
+        }
       }
     }
-    return row;
+    searchesByPage.forEach(
+        (pageIndex, group) -> {
+          try {
+            Map<ByteBuffer, List<RequestRow>> rows = object.readRequestRows(pageIndex);
+            group.forEach(search -> searchRows(log, object, rows, search));
+          } catch (ArchiveIntegrityException e) {
+            if (group.contains(caller)) {
+              skipObject(caller, range.fromOffset(), e);
+            }
+          }
+        });
+  }
+
+  private void searchRows(
+      ArchivedLog log,
+      ArchiveObject object,
+      Map<ByteBuffer, List<RequestRow>> rows,
+      Search search) {
+    RequestKey request = search.request;
+    long offset = -1;
+    for (RequestRow row : rows.getOrDefault(request.client().clientId(), List.of())) {
+      if (row.requestId() == request.requestId() && log.findLostRange(row.offset()) == null) {
+        offset = row.offset();
+        recordMatch(request, object);
+      }
+    }
+    synchronized (searches) {
+      search.offset = Math.max(search.offset, offset);
+      search.addSearchedRange(object.getName().firstOffset(), object.getEnd().offset());
+    }
+  }
+
+  private void skipObject(Search search, long firstOffset, ArchiveIntegrityException failure) {
+    synchronized (searches) {
+      search.nextOffset = Math.min(search.nextOffset, firstOffset);
+      search.problem = failure.getMessage();
+    }
+  }
+
+  private void recordMatch(RequestKey request, ArchiveObject object) {
+    synchronized (lastMatches) {
+      putBounded(lastMatches, request.client(), object, MAX_MATCH_COUNT);
+    }
   }
 
   private static <K, V> void putBounded(SequencedMap<K, V> map, K key, V value, int maxCount) {

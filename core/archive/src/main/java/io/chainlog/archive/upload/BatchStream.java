@@ -37,7 +37,13 @@ final class BatchStream implements AutoCloseable {
       listener.setSubscription(cluster.subscribeToLog(log, offset, listener));
     }
     try {
-      builder.addBatch(listener.takeBatch());
+      RecordBatch batch = listener.takeBatch();
+      if (batch.getFirstOffset() > offset) {
+        throw new ChainlogException(
+            ErrorCode.OFFSET_TRIMMED,
+            "log %s was compacted at offset=%d after another upload".formatted(log, offset));
+      }
+      builder.addBatch(batch);
     } catch (ChainlogException e) {
       if (e.getErrorCode() != ErrorCode.OFFSET_LOST) {
         throw e;

@@ -33,7 +33,11 @@ final class LogComparator {
         if (entries.isEmpty()) {
           return false;
         }
-        fingerprint = entries.getFirst().getNextPosition().fingerprint();
+        // A compacted log continues at a later entry.
+        fingerprint =
+            entries.getFirst().getOffset() == offset
+                ? entries.getFirst().getNextPosition().fingerprint()
+                : EntryFingerprints.UNKNOWN;
       } catch (ChainlogException e) {
         switch (e.getErrorCode()) {
           case OFFSET_OUT_OF_RANGE -> {

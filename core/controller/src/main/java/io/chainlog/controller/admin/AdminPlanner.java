@@ -79,7 +79,7 @@ public final class AdminPlanner {
               name ->
                   TopicOperations.deleteTopic(getTopic(name), viewLogs(name), delete.preview()));
       case AdminRequest.TrimCompactedLog trim ->
-          CompactionOperations.trimLogs(trim, name -> viewVerifiedLog(name, trim.log()));
+          CompactionOperations.trimLogs(trim, state, name -> viewVerifiedLog(name, trim.log()));
       case AdminRequest.ReplaceController replace -> recordReplacement(replace);
       case AdminRequest.SetQuota set -> QuotaOperations.setQuota(set, state);
       case AdminRequest.SetCopyLimit set -> setCopyLimit(set.bytesPerSecond());

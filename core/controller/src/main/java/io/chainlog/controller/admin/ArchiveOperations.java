@@ -4,6 +4,7 @@ import io.chainlog.cluster.ArchiveSettings;
 import io.chainlog.cluster.ArchiveUrls;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.state.ArchiveProgress;
 import io.chainlog.controller.state.Change;
@@ -42,10 +43,15 @@ final class ArchiveOperations {
     var effects = new ArrayList<>(listEffects(topic, url, request.reverify(), views));
     if (!url.equals(topic.archive().url()) || request.reverify()) {
       changes.add(new Change.PutTopic(withUrl(topic, url)));
+      TopicDescriptor snapshots = state.findTopic(TopicNames.formatSnapshotTopic(topic.name()));
+      if (snapshots != null) {
+        changes.add(new Change.PutTopic(withUrl(snapshots, url)));
+      }
     }
     List<String> urls =
         state.getTopics().stream()
             .filter(other -> !other.name().equals(TopicNames.CHECKPOINTS))
+            .filter(other -> !TopicNames.isSnapshotTopic(other.name()))
             .map(other -> other.equals(topic) ? url : other.archive().url())
             .filter(otherUrl -> !otherUrl.isEmpty())
             .toList();
@@ -209,7 +215,7 @@ final class ArchiveOperations {
                           topic.archive().getEntryStartOffset(view.log().index()),
                           view.getChain().trimOffset()))
               .sum();
-      if (servedCount > 0) {
+      if (servedCount > 0 && ArchiveReference.isServed(topic)) {
         effects.add(
             "The nodes stop serving the %d trimmed entries that only that archive has, also if it is set again."
                 .formatted(servedCount));

@@ -117,6 +117,7 @@ final class ArchiveRestore {
         }
       }
     }
+    CompactionOperations.checkPairs(topics.stream().map(RestoredTopic::topic).toList());
     AdminException.checkRange("log_count", namesByLogId.size(), 1, TopicOperations.MAX_LOGS);
   }
 
@@ -152,7 +153,7 @@ final class ArchiveRestore {
                 new OffsetReservation(restored.topic().getFirstOffset(), resumeOffset));
     changes.add(new Change.PutTopic(topic));
     // After a gap every checkpoint would count as lost. No client keeps an offset of that topic.
-    long gapEndOffset = ArchiveReference.isServed(topic) ? resumeOffset : 0;
+    long gapEndOffset = topic.name().equals(TopicNames.CHECKPOINTS) ? 0 : resumeOffset;
     for (int index = 0; index < logs.size(); index++) {
       int logId = topic.logIds().get(index);
       LogRecord log =
@@ -161,7 +162,7 @@ final class ArchiveRestore {
       changes.add(new Change.PutLog(fenceLog(topic, log, logs.get(index), gapEndOffset), null));
     }
     if (logs.stream().anyMatch(log -> log.startOffset() > topic.getFirstOffset())
-        && gapEndOffset > 0) {
+        && ArchiveReference.isServed(topic)) {
       effects.add(
           "Topic %s was trimmed before its archive began. A retry of such an entry gets REQUEST_UNDECIDABLE."
               .formatted(topic.name()));

@@ -4,6 +4,7 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.retention.ArchiveRules;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.protocol.TopicNames;
 import java.util.List;
@@ -26,8 +27,7 @@ final class CompactionOperations {
       case AdminRequest.SetChainLength set -> checkNotSnapshots(set.topic());
       case AdminRequest.TrimLog trim ->
           checkNotCompacted(trim.topic(), state, "only compaction removes its entries");
-      case AdminRequest.SetArchive set ->
-          checkNotCompacted(set.topic(), state, "it cannot have an archive");
+      case AdminRequest.SetArchive set -> checkNotSnapshots(set.topic());
       default -> {}
     }
   }
@@ -42,6 +42,25 @@ final class CompactionOperations {
     if (topic.config().isCompacted() && topic.name().equals(TopicNames.CHECKPOINTS)) {
       throw AdminException.rejectArgument(
           "topic '%s' has a compaction of its own".formatted(topic.name()));
+    }
+  }
+
+  /** Requires that a restore has both topics of each pair, from the same {@code set-archive}. */
+  static void checkPairs(List<TopicDescriptor> topics) {
+    for (TopicDescriptor topic : topics) {
+      String name = TopicNames.removeSnapshotSuffix(topic.name());
+      String otherName = topic.config().isCompacted() ? TopicNames.formatSnapshotTopic(name) : name;
+      if (!otherName.equals(topic.name())
+          && topics.stream()
+              .noneMatch(
+                  other ->
+                      other.name().equals(otherName)
+                          && other.logIds().size() == topic.logIds().size()
+                          && other.archive().timeMs() == topic.archive().timeMs())) {
+        throw AdminException.rejectArgument(
+            "the archive has topic '%s' without the matching topic '%s'; select others with --topic"
+                .formatted(topic.name(), otherName));
+      }
     }
   }
 
@@ -69,10 +88,20 @@ final class CompactionOperations {
   }
 
   static AdminOutcome trimLogs(
-      AdminRequest.TrimCompactedLog request, Function<String, ChainView> viewFinder) {
+      AdminRequest.TrimCompactedLog request,
+      ClusterState state,
+      Function<String, ChainView> viewFinder) {
     String compactedName = TopicNames.removeSnapshotSuffix(request.topic());
     if (compactedName.equals(request.topic())) {
       throw AdminException.rejectArgument("topic '%s' has no snapshots".formatted(request.topic()));
+    }
+    // A restore needs the whole snapshot of each trim, and the entry at the snapshot's end offset.
+    if (ArchiveRules.findVerifiedOffset(state, viewFinder.apply(compactedName).log())
+            <= request.endOffset()
+        || ArchiveRules.findVerifiedOffset(state, viewFinder.apply(request.topic()).log())
+            <= request.endPageOffset()) {
+      return AdminOutcome.createResult(
+          /* preview= */ true, List.of(), List.of("The trim waits for the archive."));
     }
     return mergeOutcomes(
         LogOperations.trimLog(

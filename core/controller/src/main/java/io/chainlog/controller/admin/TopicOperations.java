@@ -234,7 +234,7 @@ public final class TopicOperations {
   static void checkRestoredTopic(TopicDescriptor topic, Placement placement) {
     validateRequest(
         new AdminRequest.CreateTopic(
-            topic.name(),
+            TopicNames.removeSnapshotSuffix(topic.name()),
             topic.logIds().size(),
             topic.chainLength(),
             topic.minChainLength(),

@@ -17,20 +17,28 @@ public final class ArchiveRules {
   /** Returns the offset above which no entry of {@code log} may be trimmed. */
   public static long findTrimLimit(ClusterState state, LogRecord log) {
     TopicDescriptor topic = state.getTopicOfLog(log).value();
+    long offset = findVerifiedOffset(state, log);
+    if (offset < 0) {
+      return log.chain().trimOffset();
+    }
+    // A tailing reader or an archiver compares the entry before its position, which must not need
+    // the store.
+    return ArchiveReference.isServed(topic) ? Math.max(0, offset - 1) : offset;
+  }
+
+  /**
+   * Returns the end of the entries that are safe in the archive, -1 if that is not known, and
+   * {@link Long#MAX_VALUE} without an archive.
+   */
+  public static long findVerifiedOffset(ClusterState state, LogRecord log) {
+    TopicDescriptor topic = state.getTopicOfLog(log).value();
     if (!topic.archive().isEnabled()) {
       return Long.MAX_VALUE;
     }
     ArchiveProgress progress = ArchiveProgress.findProgress(topic, log);
     // After a change of history, the objects may hold other entries than the log does.
     boolean isVerified = progress.historyId() == computeHistoryId(state, log);
-    if (!isVerified || progress.damaged()) {
-      return log.chain().trimOffset();
-    }
-    // A tailing reader or an archiver compares the entry before its position, which must not need
-    // the store.
-    return ArchiveReference.isServed(topic)
-        ? Math.max(0, progress.archivedOffset() - 1)
-        : progress.archivedOffset();
+    return isVerified && !progress.damaged() ? progress.archivedOffset() : -1;
   }
 
   /**

@@ -199,10 +199,12 @@ public sealed interface AdminRequest {
 
   /**
    * Ends a compaction. It trims a log of the snapshot topic {@code topic} to the first page of a
-   * snapshot, and the compacted log to that snapshot's end.
+   * snapshot, and the compacted log to that snapshot's end. It is not applied before an archive of
+   * the topics has the page at {@code endPageOffset}, which completes the snapshot.
    */
   @SinceVersion(ClusterVersion.RELEASE_1_2)
-  record TrimCompactedLog(String topic, int log, long pageOffset, long endOffset)
+  record TrimCompactedLog(
+      String topic, int log, long pageOffset, long endOffset, long endPageOffset)
       implements AdminRequest {}
 
   /** Ends a node's compaction of a checkpoint log: no current value lies below {@code offset}. */

@@ -14,9 +14,12 @@ public record ArchiveReference(
     String url, String topic, long topicId, int logIndex, long historyId, long expiredOffset) {
   /**
    * Returns whether readers of {@code topic} get its trimmed entries from the archive. Those of
-   * {@code checkpoints} are obsolete values.
+   * {@code checkpoints}, of a compacted topic and of its snapshots are obsolete values.
    */
   public static boolean isServed(TopicDescriptor topic) {
-    return topic.archive().isEnabled() && !topic.name().equals(TopicNames.CHECKPOINTS);
+    return topic.archive().isEnabled()
+        && !topic.name().equals(TopicNames.CHECKPOINTS)
+        && !topic.config().isCompacted()
+        && !TopicNames.isSnapshotTopic(topic.name());
   }
 }

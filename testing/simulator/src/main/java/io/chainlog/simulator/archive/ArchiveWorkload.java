@@ -15,6 +15,7 @@ import io.chainlog.cluster.admin.ArchiveStatus;
 import io.chainlog.cluster.admin.ArchivedLogStatus;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.RestoredTopic;
+import io.chainlog.protocol.TopicNames;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.invariant.CommittedEntry;
@@ -43,6 +44,10 @@ public final class ArchiveWorkload implements AutoCloseable {
   private FaultyObjectStore.StoreFaults storeFaults = FaultyObjectStore.StoreFaults.NONE;
   private @Nullable Operator operator;
   private @Nullable ArchiveStatus status;
+
+  /** That of the topic, and of its snapshot topic if it is compacted. */
+  private List<ArchiveStatus> statuses = List.of();
+
   private @Nullable ReadOnlyArchiveIsUnchanged readOnlyInvariant;
   private boolean isArchiving = true;
   private long nextRepairNanos;
@@ -51,6 +56,7 @@ public final class ArchiveWorkload implements AutoCloseable {
   private boolean hasInjectedDamage;
   private boolean isRemoving;
   private boolean isTrimming = true;
+  private boolean isCompacted;
   private boolean isClosed;
 
   public ArchiveWorkload(SimulatedCluster cluster) {
@@ -78,6 +84,12 @@ public final class ArchiveWorkload implements AutoCloseable {
     repeatAction(700, this::injectFault);
     repeatAction(300, this::requestTrim);
     checkTrims();
+  }
+
+  /** The compactors then trim the logs, and the nodes serve nothing from the archive. */
+  public void expectCompactedTopic() {
+    isCompacted = true;
+    isTrimming = false;
   }
 
   public boolean isEnabled() {
@@ -120,10 +132,32 @@ public final class ArchiveWorkload implements AutoCloseable {
       }
       reference.recordRestore(log.startOffset(), endOffset);
     }
+    var topics = new ArrayList<>(List.of(new RestoredTopic(URL, topic, logs)));
+    if (isCompacted) {
+      topics.add(planSnapshotRestore(logs));
+    }
     readOnlyInvariant = new ReadOnlyArchiveIsUnchanged(store);
     archivers.forEach(SimulatedArchiver::replaceClient);
     isArchiving = true;
-    return new AdminRequest.RestoreArchive(List.of(new RestoredTopic(URL, topic, logs)), false);
+    return new AdminRequest.RestoreArchive(topics, false);
+  }
+
+  private RestoredTopic planSnapshotRestore(List<RestoredTopic.RestoredLog> compactedLogs) {
+    TopicDescriptor topic =
+        RestorePlanner.readNewestTopic(store, TopicNames.formatSnapshotTopic(Operator.TOPIC));
+    var logs = new ArrayList<RestoredTopic.RestoredLog>();
+    for (int index = 0; index < compactedLogs.size(); index++) {
+      var location = new LogLocation(topic.name(), topic.topicId(), index);
+      RestoredTopic.RestoredLog log =
+          RestorePlanner.planSnapshotLog(
+              HistorySelector.selectHistory(store, location, Set.of()), compactedLogs.get(index));
+      logs.add(log);
+      cluster
+          .getChecker()
+          .getLog(topic.logIds().get(index))
+          .recordRestore(log.startOffset(), log.end().offset());
+    }
+    return new RestoredTopic(URL, topic, logs);
   }
 
   public AdminRequest resumeArchive() {
@@ -177,14 +211,16 @@ public final class ArchiveWorkload implements AutoCloseable {
 
   /** Returns whether the last status shows every committed entry as archived. */
   public boolean isComplete() {
-    ArchiveStatus archive = status;
-    return archive != null
-        && archive.logs().stream()
-            .allMatch(
-                log ->
-                    log.confirmed()
-                        && log.failure().isEmpty()
-                        && log.archivedOffset() >= getReferenceLog(archive, log).getCommitOffset());
+    return !statuses.isEmpty() && statuses.stream().allMatch(this::isComplete);
+  }
+
+  private boolean isComplete(ArchiveStatus archive) {
+    return archive.logs().stream()
+        .allMatch(
+            log ->
+                log.confirmed()
+                    && log.failure().isEmpty()
+                    && log.archivedOffset() >= getReferenceLog(archive, log).getCommitOffset());
   }
 
   /** Compares the complete archive with the reference logs. */
@@ -219,9 +255,18 @@ public final class ArchiveWorkload implements AutoCloseable {
             response -> {
               if (response instanceof AdminResponse.Status(ClusterStatus received) && !isClosed) {
                 status = received.archives().isEmpty() ? status : received.archives().getFirst();
+                statuses = received.archives().isEmpty() ? statuses : received.archives();
+                received.archives().forEach(this::recordConfirmations);
                 archiver.handleStatus(isArchiving ? received.archives() : List.of());
               }
             });
+  }
+
+  private void recordConfirmations(ArchiveStatus archive) {
+    archive.logs().stream()
+        .filter(ArchivedLogStatus::confirmed)
+        .map(log -> getReferenceLog(archive, log))
+        .forEach(log -> log.recordConfirmedArchive(archive.topic().archive().archiveId()));
   }
 
   private void updateSettings() {
@@ -232,10 +277,11 @@ public final class ArchiveWorkload implements AutoCloseable {
               new AdminRequest.SetArchive(Operator.TOPIC, enables ? URL : "", false, false),
               response -> {
                 isEnabled = response instanceof AdminResponse.Result ? enables : isEnabled;
-                setServed(isEnabled && !isRemoving);
+                setServed(isEnabled && !isRemoving && !isCompacted);
               });
     } else if (isEnabled && status != null && loop.getNowNanos() >= nextRepairNanos) {
-      status.logs().stream()
+      statuses.stream()
+          .flatMap(archive -> archive.logs().stream())
           .map(ArchivedLogStatus::failure)
           .filter(failure -> failure.startsWith("object "))
           .findFirst()
@@ -296,15 +342,16 @@ public final class ArchiveWorkload implements AutoCloseable {
   }
 
   private void checkTrims() {
-    ArchiveStatus archive = status;
     if (isRemoving || isClosed) {
       return;
     }
     if (readOnlyInvariant != null) {
       readOnlyInvariant.checkStore();
     }
-    for (ArchivedLogStatus log : archive == null ? List.<ArchivedLogStatus>of() : archive.logs()) {
-      invariant.checkLog(locateLog(requireNonNull(archive), log), getReferenceLog(archive, log));
+    for (ArchiveStatus archive : statuses) {
+      for (ArchivedLogStatus log : archive.logs()) {
+        invariant.checkLog(locateLog(archive, log), getReferenceLog(archive, log));
+      }
     }
     loop.schedule(CHECK_INTERVAL_NANOS, this::checkTrims);
   }

@@ -43,14 +43,31 @@ public final class CompactionWorkload implements AutoCloseable {
 
   /** The topic must exist with {@code config}. */
   public CompactionWorkload(SimulatedCluster cluster, Operator operator, TopicConfig config) {
+    this(cluster, operator, config, "", 100);
+  }
+
+  /**
+   * Creates a workload with other machines or compactors.
+   *
+   * @param machinePrefix a client keeps to its first cluster, so a restored one needs new machines
+   * @param minKeyBytes the least memory that a compactor has for keys
+   */
+  public CompactionWorkload(
+      SimulatedCluster cluster,
+      Operator operator,
+      TopicConfig config,
+      String machinePrefix,
+      long minKeyBytes) {
     loop = cluster.getLoop();
     log = cluster.getChecker().getLog(cluster.getChains().getFirst().logId());
     deleteRetentionMs = config.getNumber(TopicSetting.DELETE_RETENTION_MS);
     client =
-        new ClientMachine(cluster, CLIENT_MACHINE, ClientOptions.UNLIMITED_TIMEOUT)
+        new ClientMachine(cluster, machinePrefix + CLIENT_MACHINE, ClientOptions.UNLIMITED_TIMEOUT)
             .createClient(CLIENT_ID);
     for (int index = 0; index < COMPACTOR_COUNT; index++) {
-      compactors.add(new SimulatedCompactor(cluster, operator, "compactor" + index));
+      compactors.add(
+          new SimulatedCompactor(
+              cluster, operator, machinePrefix + "compactor" + index, minKeyBytes));
     }
   }
 
@@ -99,10 +116,11 @@ public final class CompactionWorkload implements AutoCloseable {
         loop, client, new LatestEntryOfKeyPersists(loop, log, deleteRetentionMs));
   }
 
-  /** Ends the compactors' threads. */
+  /** Ends the compactors' threads, and the random readers. */
   @Override
   public void close() {
     compactors.forEach(SimulatedCompactor::killProcess);
+    readers.forEach(RestoringReader::closeReader);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The reference log has each outcome.

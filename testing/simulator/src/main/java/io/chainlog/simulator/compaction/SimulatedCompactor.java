@@ -38,7 +38,7 @@ final class SimulatedCompactor implements CompactionClient {
   private final Coroutine coroutine = new Coroutine();
   private double faultProbability;
 
-  SimulatedCompactor(SimulatedCluster cluster, Operator operator, String name) {
+  SimulatedCompactor(SimulatedCluster cluster, Operator operator, String name, long minKeyBytes) {
     this.loop = cluster.getLoop();
     this.operator = operator;
     snapshotLog =
@@ -49,7 +49,7 @@ final class SimulatedCompactor implements CompactionClient {
             this,
             new CompactionResources(
                 (int) loop.drawLogUniform(200, 5000),
-                loop.drawLogUniform(100, 100_000),
+                loop.drawLogUniform(minKeyBytes, 100_000),
                 loop.getRandom()::nextLong));
   }
 

@@ -39,6 +39,8 @@ public final class ReferenceLog {
   private List<OffsetRange> skippedRanges = List.of();
   private long trimOffset;
   private long expiredOffset;
+  private long earlierIdsEndOffset;
+  private long confirmedArchiveId;
 
   /** No record proves the epochs of these trimmed offsets to a rebuild, or to its copies. */
   private long rebuiltTrimOffset;
@@ -89,6 +91,14 @@ public final class ReferenceLog {
     entries.subList(0, findIndex(offset)).forEach(entry -> entriesByKey.remove(entry.key()));
   }
 
+  /** The earlier ids of an archive are stored before its first confirmation. */
+  public void recordConfirmedArchive(long archiveId) {
+    if (archiveId != confirmedArchiveId) {
+      confirmedArchiveId = archiveId;
+      earlierIdsEndOffset = commitOffset;
+    }
+  }
+
   /**
    * Returns whether a restore can know the request only from the ids with which its archive began.
    */
@@ -103,6 +113,7 @@ public final class ReferenceLog {
   public void recordRestore(long startOffset, long endOffset) {
     if (startOffset > firstOffset) {
       entries.stream()
+          .filter(entry -> entry.offset() < earlierIdsEndOffset)
           .filter(entry -> entry.offset() < startOffset || entry.offset() >= endOffset)
           .forEach(entry -> keysWithoutArchivedEntry.add(entry.key()));
     }

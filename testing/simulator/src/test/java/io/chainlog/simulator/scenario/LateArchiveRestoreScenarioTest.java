@@ -100,6 +100,18 @@ class LateArchiveRestoreScenarioTest extends ArchivedScenario {
   }
 
   @RepeatedTest(3)
+  void appendsAnUnrestoredRequestFromAfterTheStartOfTheArchive() {
+    archiveLate();
+    archive.stopArchiving();
+    long requestId = createRequestId();
+    appendEntry(requestId);
+    startRestore();
+    awaitRestore();
+
+    assertThat(appendEntry(requestId)).isEqualTo(log.getCommitOffset() - 1);
+  }
+
+  @RepeatedTest(3)
   void waitsForTheRepairOfAMissingPage() {
     archiveLate();
     String key = listPageKeys().getLast();

@@ -1,6 +1,5 @@
 package io.chainlog.cli.admin;
 
-import io.chainlog.archive.format.ArchiveObject;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.format.StoredTopic;
 import io.chainlog.archive.read.ArchivedLog;
@@ -107,10 +106,22 @@ final class ArchiveRestoreCommand {
     Executor executor = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
     for (Source source : findSources(urls)) {
       TopicDescriptor topic = source.topic();
+      // In the order of the names, a snapshot topic follows its compacted topic.
+      RestoredTopic compacted =
+          topics.stream()
+              .filter(
+                  other ->
+                      TopicNames.formatSnapshotTopic(other.topic().name()).equals(topic.name()))
+              .findFirst()
+              .orElse(null);
+      // An earlier topic of that name has left these snapshots.
+      if (compacted != null && !compacted.topic().config().isCompacted()) {
+        continue;
+      }
       var logs = new ArrayList<PlannedLog>();
       new OrderedPrefetcher<>(
               IntStream.range(0, topic.logIds().size())
-                  .<Supplier<PlannedLog>>mapToObj(index -> () -> planLog(source, index))
+                  .<Supplier<PlannedLog>>mapToObj(index -> () -> planLog(source, index, compacted))
                   .iterator(),
               executor,
               THREAD_COUNT)
@@ -141,7 +152,7 @@ final class ArchiveRestoreCommand {
       }
       for (String name : names) {
         if (topicNames.isEmpty()
-            || topicNames.contains(name)
+            || topicNames.contains(TopicNames.removeSnapshotSuffix(name))
             || name.equals(TopicNames.CHECKPOINTS)) {
           sources.merge(
               name,
@@ -161,7 +172,7 @@ final class ArchiveRestoreCommand {
     return sources.values();
   }
 
-  private PlannedLog planLog(Source source, int index) {
+  private PlannedLog planLog(Source source, int index, @Nullable RestoredTopic compacted) {
     TopicDescriptor topic = source.topic();
     var location = new LogLocation(topic.name(), topic.topicId(), index);
     if (location.listHistoryIds(source.store()).isEmpty()) {
@@ -171,23 +182,17 @@ final class ArchiveRestoreCommand {
     RestoredTopic.RestoredLog log;
     try {
       log =
-          RestorePlanner.planLog(
-              archive, endTime == null ? Long.MAX_VALUE : Math.max(1, endTime.toEpochMilli()));
+          compacted != null && index < compacted.logs().size()
+              ? RestorePlanner.planSnapshotLog(archive, compacted.logs().get(index))
+              : RestorePlanner.planLog(
+                  archive, endTime == null ? Long.MAX_VALUE : Math.max(1, endTime.toEpochMilli()));
     } catch (ArchiveIntegrityException e) {
       throw new CommandException(
           e.getMessage() + "; repair it, or give up its entries with an earlier --until");
     }
     long lastOffset = log.end().offset() - 1;
     return new PlannedLog(
-        log, lastOffset < 0 ? 0 : readTimestamp(archive.getObject(lastOffset), lastOffset));
-  }
-
-  private static long readTimestamp(ArchiveObject object, long offset) {
-    return object.readBlocks(List.of(object.getFooter().findBlock(offset))).getFirst().stream()
-        .filter(batch -> batch.getEndOffset() > offset)
-        .findFirst()
-        .orElseThrow()
-        .getTimestampMs();
+        log, lastOffset < 0 ? 0 : RestorePlanner.readEntry(archive, lastOffset).getTimestampMs());
   }
 
   private ArchivedLog selectHistory(ObjectStore store, LogLocation location) {
