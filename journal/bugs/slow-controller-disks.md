@@ -24,3 +24,7 @@
 - **Second cost (t29-7):** A model tester measured that appends resume 13 s after a stall of all controllers' disks has ended, because only the next write of the term shortens the timeout.
 - **Open:** A controller learns the duration only from its own finished write, so the first rounds can still time out.
   `completesElectionWhoseSyncsExceedRequestTimeout` is expected to fail.
+- **Tried without a gain:** Followers also recorded the duration of their appends, to know a slow disk before the election. With three replicas in one process, every `fsync` delayed
+  and the leader isolated, the next one was elected in the first term with and without it: after 5.7 s with syncs of 800 ms (two runs each), and 10.7 s with 1.5 s (one each).
+  That is seven syncs in sequence. So disks that are steadily slow cost no extra rounds there, and what remains is a sync that is far slower than the candidate's own write of the term.
+  Ratis draws a round's timeout at its start and raises the term after it, so a fix must replace its election loop.
