@@ -31,4 +31,17 @@ A swap or a handover also needs a target that loses at most half as much. Where 
 The same run had 10 handovers and 5 moves of replicas for balance. Most likely, stolen time had made their sources look 70% busy, or one lightly loaded head had made the cluster look off peak.
 The first now counts only the time that a node really ran, and the second needs most nodes to be off peak.
 
+## The first run at 1,024 logs
+
+It had 1,054 epochs in 140 s on 88 nodes, and collapsed at 700,000 appends/s.
+
+| Finding | Change |
+| --- | --- |
+| All logs were created on 54 nodes, with 19 heads each. New logs skipped starved nodes, and idle machines count as starved while their hosts are busy. The polls of that moment are not recorded, so this cause is read from the code. | Stolen time only breaks ties for a new log. |
+| A starved head with a growing backlog stayed. Its followers were above 1.5 times the mean count of heads, for that same reason, and its appends probably waited for admission, which its commit delay does not show. | A starved head also hands over after 3 s of reported backlog. |
+| Its follower reported their link as saturated, and was removed instead of it. | Of the two ends of a link, a starved one is blamed first. |
+| 314 swaps in 45 s replaced followers with round trips of 15 to 70 ms, and several of the replacements were slow seconds later. | While many hosts steal, a node that loses more than most is slow only from a mean delay of 100 ms. |
+| Some member failed every few seconds, which stopped all moves of heads. With many logs on a node, no neighbour was 40% better either. | A lasting backlog ignores failures of other logs, and a head may move to any member that stays relaxed and below its source. |
+| The leader planned each log with a backlog at every poll. | It does so when the report changes, or while commits are late. |
+
 `StarvedNodeTest` covers the rules in the planners' model. The simulator has no stolen time, and the logs of that run cannot be replayed, because they lack the polls.

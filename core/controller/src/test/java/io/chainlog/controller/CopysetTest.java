@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.admin.LogStatus;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -79,6 +80,25 @@ class CopysetTest extends LoadFixture {
     cluster.waitUntilWhole(15_000);
 
     assertThat(spare.replicas).hasSizeGreaterThanOrEqualTo(7);
+  }
+
+  @Test
+  void movesSomeHeadsOfASaturatedNodeSoonAfterAFailureElsewhere() {
+    startCluster(NODE_COUNT, new long[LOG_COUNT]);
+    cluster.nodes.forEach(node -> node.setUtilization(4, 55, 0));
+    List<String> headIds = listHeadIds();
+    for (int logId = 0; logId < LOG_COUNT; logId++) {
+      cluster.appendRatesByLogId.put(logId, headIds.get(logId).equals("n0") ? 2000L : 1000L);
+    }
+    cluster.runFor(11_000);
+    cluster.getNode("n2").killProcess();
+
+    cluster.getNode("n0").setUtilization(4, 90, 0);
+    cluster.getNode("n0").hasBacklog = true;
+    cluster.runFor(6000);
+
+    assertThat(Collections.frequency(listHeadIds(), "n0"))
+        .isBetween(1, Collections.frequency(headIds, "n0") - 1);
   }
 
   /** Returns the pairs of nodes of which the first forwards a log to the second. */

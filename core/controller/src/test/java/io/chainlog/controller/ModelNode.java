@@ -392,8 +392,11 @@ final class ModelNode implements PollConnection {
             stealPercent);
   }
 
-  private ChainActivity createActivity() {
-    if (hasBacklog) {
+  private ChainActivity createActivity(int logId) {
+    // From a follower, the same report would accuse the head.
+    if (hasBacklog
+        && chains.containsKey(logId)
+        && chains.get(logId).findMemberIndex(identity) == 0) {
       return new ChainActivity(true, 0, false, ChainActivity.HeadFaultReport.OVERLOADED);
     }
     return busy ? ChainActivity.BUSY : ChainActivity.IDLE;
@@ -428,7 +431,7 @@ final class ModelNode implements PollConnection {
                         0,
                         copyBlocker,
                         false),
-                    createActivity(),
+                    createActivity(logId),
                     List.of(),
                     replica.rebuilt,
                     replica.position,

@@ -164,6 +164,56 @@ class StarvedNodeTest extends LoadFixture {
     cluster.waitUntil(2000, () -> cluster.getMemberIds().contains(starved.id));
   }
 
+  @Test
+  void placesNewLogsOnStarvedNodesToo() {
+    cluster = new ModelCluster(12);
+    cluster.nodes.subList(0, 5).forEach(node -> node.setStealPercent(60));
+    cluster.runFor(300);
+
+    cluster.createTopic(48);
+
+    assertThat(cluster.nodes).allMatch(node -> node.replicas.size() == 12);
+  }
+
+  @Test
+  void movesStarvedHeadWhoseAppendsKeepWaitingForAdmission() {
+    startBusyLogAmongStealingHosts();
+    ModelNode head = cluster.getMember(0);
+    head.setStealPercent(60);
+
+    head.hasBacklog = true;
+
+    cluster.waitUntil(4500, () -> !cluster.getMember(0).equals(head));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25, true", "35, false"})
+  void swapsSlowFollowerUnlessCommonStealExplainsIt(int stealPercent, boolean expectedSwap) {
+    startBusyLogAmongStealingHosts();
+    ModelNode follower = cluster.getMember(1);
+    follower.setStealPercent(stealPercent);
+    cluster.runFor(300);
+
+    follower.slowness = Suspicion.Slowness.PRESENT;
+    cluster.runFor(2000);
+
+    assertThat(!cluster.getMemberIds().contains(follower.id)).isEqualTo(expectedSwap);
+  }
+
+  @Test
+  void blamesTheStarvedEndOfABrokenLink() {
+    startBusyLogAmongStealingHosts();
+    ModelNode head = cluster.getMember(0);
+    ModelNode middle = cluster.getMember(1);
+    head.setStealPercent(60);
+    cluster.runFor(300);
+
+    cluster.cutLink(head, middle);
+    cluster.runFor(1000);
+
+    assertThat(cluster.getMemberIds()).contains(middle.id).doesNotContain(head.id);
+  }
+
   private void startBusyLogAmongStealingHosts() {
     startBusyLog(7);
     cluster.nodes.forEach(node -> node.setStealPercent(25));

@@ -22,8 +22,8 @@ public final class Balancer {
    * Returns a move out of a shared site, host or rack, a move back to a node that still holds most
    * of the log, a head handover, or null.
    *
-   * @param followsFailure whether a member of any log has just failed, which delays all but the
-   *     first
+   * @param followsFailure whether a member of any log has just failed, which delays the moves for
+   *     balance
    */
   public static Change.@Nullable PutLog planStep(
       ChainView view, Placement placement, boolean followsFailure) {
@@ -31,11 +31,14 @@ public final class Balancer {
       return null;
     }
     Change.PutLog spread = planDomainMove(view, placement);
-    if (spread != null
-        || followsFailure
-        || view.epochAgeMs() < Timeouts.BALANCE_MS
-        || view.inBackoff()) {
+    if (spread != null || view.epochAgeMs() < Timeouts.BALANCE_MS || view.inBackoff()) {
       return spread;
+    }
+    if (followsFailure) {
+      // In a large cluster, some member may always have failed in the last seconds.
+      return getLoad(view, placement).hasLastingBacklog()
+          ? new HeadBalancer(view, placement).planHandover()
+          : null;
     }
     // A move within the present sites would delay the one to a missing site, which may undo it.
     Change.PutLog move =

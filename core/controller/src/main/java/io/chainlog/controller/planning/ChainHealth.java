@@ -231,7 +231,9 @@ public final class ChainHealth {
                 member,
                 suspicion ->
                     suspicion.meanDelayMs()
-                        >= ChangeCost.estimateCost(view, member).getToleratedMeanMs())
+                        >= Math.max(
+                            ChangeCost.estimateCost(view, member).getToleratedMeanMs(),
+                            Starvation.getToleratedMeanMs(member)))
             >= 2;
   }
 

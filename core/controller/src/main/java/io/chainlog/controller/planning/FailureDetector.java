@@ -118,6 +118,7 @@ public final class FailureDetector {
         .max(
             Comparator.comparing(graph::isSilentSuspect)
                 .thenComparingLong(graph::countConflicts)
+                .thenComparing(member -> member.node().health().starved())
                 .thenComparingLong(slowLinks::countLinks)
                 .thenComparing(member -> !view.isHead(member))
                 .thenComparing(slowLinks::isSender)

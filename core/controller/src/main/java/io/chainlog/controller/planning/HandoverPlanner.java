@@ -33,7 +33,7 @@ final class HandoverPlanner {
             .map(member -> member.getActivity(view.getEpoch()).headFaultReport())
             .max(Comparator.naturalOrder())
             .orElse(HeadFaultReport.NONE);
-    boolean isStarved = Starvation.movesHead(health, head);
+    boolean isStarved = Starvation.movesHead(health, head, placement);
     String fault =
         isStarved ? head.node().formatStarvation() : findFault(health, head, faultReport);
     if (fault == null) {

@@ -69,9 +69,14 @@ final class Headroom {
         source.getUtilization().coreThreadPercent() >= NodeView.SATURATED_PERCENT
             ? 1
             : getAvailableMillicores(target) / getAvailableMillicores(source);
+    double targetWork = (double) (loads.getWork(target.getId()) + work);
+    double sourceWork = (double) loads.getWork(source.getId());
+    // One of many logs may also move if its target stays relaxed and below the source.
     return isRelaxed(target)
-        && (double) (loads.getWork(target.getId()) + work)
-            < MAX_RELIEF_RATIO * capacityRatio * (double) loads.getWork(source.getId());
+        && (targetWork < MAX_RELIEF_RATIO * capacityRatio * sourceWork
+            || (targetWork <= capacityRatio * (sourceWork - (double) work)
+                && targetWork < sourceWork
+                && predictPercent(target, source, work, loads) < RELAXED_PERCENT));
   }
 
   private static double getAvailableMillicores(NodeView node) {

@@ -98,7 +98,8 @@ final class InitialPlacement {
       // Without peers, the cost does not show that a node lacks a label.
       node.getSite().isEmpty() && topic.minSites() > 1 ? 1 : 0,
       Placement.computeDomainCost(node, members),
-      node.isSlow() ? 1 : 0,
+      // Stolen time lasts for seconds and can affect half of the nodes, so it only breaks ties.
+      node.health().slow() ? 1 : 0,
       members.isEmpty() ? loads.countHeads(node.getId()) : 0,
       members.isEmpty() ? placement.getSiteLoads().countHeads(node) : 0
     };
@@ -107,6 +108,7 @@ final class InitialPlacement {
   private int[] rankLoad(NodeView node) {
     return new int[] {
       countReplicas(node),
+      node.health().starved() ? 1 : 0,
       // A node that is owed a head will get that replica too.
       -loads.countHeads(node.getId()),
       placement.rankWork(node, 0),

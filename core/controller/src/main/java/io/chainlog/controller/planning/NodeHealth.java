@@ -5,8 +5,6 @@ package io.chainlog.controller.planning;
  *
  * @param inBackoff whether it is stalled, or on probation after a stall
  * @param slow whether it is, or recently was, much slower than its peers for seconds
- * @param starved whether the host of its virtual machine steals far more processor time than most
- * @param starvedAlone whether it is starved while three quarters of the nodes lose little
  * @param headBackoffActive whether it recently had to hand over a log
  * @param awaitedWithSite whether its site is down or has just returned, so that its replicas are
  *     not replaced yet
@@ -14,9 +12,27 @@ package io.chainlog.controller.planning;
 public record NodeHealth(
     boolean inBackoff,
     boolean slow,
-    boolean starved,
-    boolean starvedAlone,
+    Steal steal,
     boolean headBackoffActive,
     boolean awaitedWithSite) {
-  public static final NodeHealth HEALTHY = new NodeHealth(false, false, false, false, false, false);
+  public static final NodeHealth HEALTHY = new NodeHealth(false, false, Steal.USUAL, false, false);
+
+  /** The processor time that the host of a virtual machine steals, relative to the cluster. */
+  public enum Steal {
+    USUAL,
+    /** More than most nodes lose, while many hosts steal. */
+    RAISED,
+    /** Far more than most nodes lose, while many hosts steal. */
+    STARVED,
+    /** The same, while three quarters of the nodes lose little. */
+    STARVED_ALONE
+  }
+
+  public boolean starved() {
+    return steal == Steal.STARVED || starvedAlone();
+  }
+
+  boolean starvedAlone() {
+    return steal == Steal.STARVED_ALONE;
+  }
 }

@@ -55,10 +55,14 @@ public final class Starvation {
   }
 
   /** Unlike any other busy head, a starved one would leave its backlog to a faster node. */
-  static boolean movesHead(ChainHealth health, ReplicaView head) {
+  static boolean movesHead(ChainHealth health, ReplicaView head, Placement placement) {
     ChainView view = health.getView();
     if (!isStarvedInSteadyEpoch(view, head) || !view.hasBacklog()) {
       return false;
+    }
+    // Appends that wait for their admission show in no other figure.
+    if (placement.getLoads().getLogLoad(view.getChain().logId()).hasLastingBacklog()) {
+      return true;
     }
     NodeView node = head.node();
     // This is the mean of a second.
@@ -68,6 +72,17 @@ public final class Starvation {
             || health.isSlow(head, Suspicion.Slowness.PRESENT)
             || estimateCommitDelayMs(view, head) + clientDelayMs >= LATE_DELAY_MS
         : head.durations().lateCommitMs() >= SWAP_LATE_MS || clientDelayMs >= LATE_DELAY_MS;
+  }
+
+  /**
+   * Returns the mean delay that a slow member may add because of stolen time. While many hosts
+   * steal, its replacement is as likely to be slow a few seconds later.
+   */
+  static long getToleratedMeanMs(ReplicaView member) {
+    return switch (member.node().health().steal()) {
+      case USUAL, STARVED_ALONE -> 0;
+      case RAISED, STARVED -> LATE_DELAY_MS;
+    };
   }
 
   /** A node's figure falls slowly, so a low one has held for seconds. */

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** The {@link NodeHealth} of every node, as a function of the latest polls of the live nodes. */
 final class NodeHealthIndex {
@@ -27,8 +26,7 @@ final class NodeHealthIndex {
   private final List<Report> reports;
   private final Set<String> backoffIds;
   private final Set<String> slowIds;
-  private final Set<String> starvedIds;
-  private final boolean isStealRare;
+  private final Map<String, NodeHealth.Steal> stealsById;
   private final Set<String> headBackoffNodeIds;
 
   NodeHealthIndex(List<Poll> polls) {
@@ -50,11 +48,7 @@ final class NodeHealthIndex {
             found ->
                 found.slowness() == Suspicion.Slowness.LASTING
                     || found.slowness() == Suspicion.Slowness.EARLIER);
-    int[] stealPercents =
-        polls.stream().mapToInt(poll -> poll.utilization().stealPercent()).sorted().toArray();
-    starvedIds = findStarvedNodes(polls, stealPercents);
-    isStealRare =
-        !polls.isEmpty() && stealPercents[(polls.size() - 1) * 3 / 4] <= MAX_RARE_STEAL_PERCENT;
+    stealsById = classifySteals(polls);
     headBackoffNodeIds = countReports(report -> report.suspicion().headBackoffActive()).keySet();
   }
 
@@ -62,21 +56,28 @@ final class NodeHealthIndex {
     return new NodeHealth(
         backoffIds.contains(nodeId),
         slowIds.contains(nodeId),
-        starvedIds.contains(nodeId),
-        starvedIds.contains(nodeId) && isStealRare,
+        stealsById.getOrDefault(nodeId, NodeHealth.Steal.USUAL),
         headBackoffNodeIds.contains(nodeId),
         isAwaitedWithSite);
   }
 
   /** If most nodes lose about as much, a replacement would be no better. */
-  private static Set<String> findStarvedNodes(List<Poll> polls, int[] percents) {
-    return polls.stream()
-        .filter(
-            poll ->
-                poll.utilization().stealPercent()
-                    >= Math.max(MIN_STARVED_PERCENT, 3 * percents[(percents.length - 1) / 2] / 2))
-        .map(poll -> poll.node().identity().nodeId())
-        .collect(Collectors.toSet());
+  private static Map<String, NodeHealth.Steal> classifySteals(List<Poll> polls) {
+    int[] percents =
+        polls.stream().mapToInt(poll -> poll.utilization().stealPercent()).sorted().toArray();
+    var steals = new HashMap<String, NodeHealth.Steal>();
+    for (Poll poll : polls) {
+      int percent = poll.utilization().stealPercent();
+      int medianPercent = percents[(percents.length - 1) / 2];
+      boolean isRare = percents[(percents.length - 1) * 3 / 4] <= MAX_RARE_STEAL_PERCENT;
+      String nodeId = poll.node().identity().nodeId();
+      if (percent >= Math.max(MIN_STARVED_PERCENT, 3 * medianPercent / 2)) {
+        steals.put(nodeId, isRare ? NodeHealth.Steal.STARVED_ALONE : NodeHealth.Steal.STARVED);
+      } else if (!isRare && percent >= Math.max(MIN_STARVED_PERCENT / 2, 5 * medianPercent / 4)) {
+        steals.put(nodeId, NodeHealth.Steal.RAISED);
+      }
+    }
+    return steals;
   }
 
   /**

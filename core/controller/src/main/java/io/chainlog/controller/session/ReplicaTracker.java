@@ -1,9 +1,11 @@
 package io.chainlog.controller.session;
 
+import io.chainlog.cluster.ChainActivity;
 import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.controller.planning.ReplicaView;
 import io.chainlog.controller.planning.Starvation;
+import io.chainlog.controller.planning.Timeouts;
 
 /** The latest report of one replica, and since when each of its conditions has held. */
 final class ReplicaTracker {
@@ -47,12 +49,20 @@ final class ReplicaTracker {
         || next.copy().copiedBytes() != previous.copy().copiedBytes()) {
       copyProgressTimeMs = nowMs;
     }
-    return next.activity().needsDecision()
+    return reportsProblem(previous.activity(), next.activity())
         || next.activity().busy() != previous.activity().busy()
         || next.epoch() != previous.epoch()
         || next.status() != previous.status()
         || next.complete() != previous.complete()
         || next.missingRanges().isEmpty() != previous.missingRanges().isEmpty();
+  }
+
+  /** In an overload every log repeats its backlog and brief stalls, which call for no decision. */
+  private boolean reportsProblem(ChainActivity previous, ChainActivity next) {
+    return next.stallMs() >= Timeouts.COMMIT_STALL_MS
+        || next.headFaultReport() != previous.headFaultReport()
+        || next.headFaultReport() == ChainActivity.HeadFaultReport.UNREACHABLE
+        || (next.needsDecision() && Starvation.hasLateCommits(report));
   }
 
   ReplicaReport getReport() {
