@@ -4,6 +4,7 @@ import io.chainlog.client.NewEntry;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -22,6 +23,10 @@ final class GroupCommitter {
 
   private static final class PendingEvent {
     final NewEntry entry;
+
+    /** Released once: when the event is finished, or when its caller must write. */
+    final Semaphore wakeup = new Semaphore(0);
+
     boolean isFinished;
     @Nullable Throwable failure;
 
@@ -32,10 +37,10 @@ final class GroupCommitter {
 
   private final Writer writer;
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition writeEnd = lock.newCondition();
   private final Condition groupCompletion = lock.newCondition();
+
+  /** The caller of the first event is the one that writes. */
   private final ArrayDeque<PendingEvent> pending = new ArrayDeque<>();
-  private boolean isWriting;
 
   /** The callers at the end of the last write. */
   private int expectedCount;
@@ -48,61 +53,82 @@ final class GroupCommitter {
 
   /** Returns the event once it is stored. {@code entrySupplier} runs in the order of the events. */
   NewEntry commitEvent(Supplier<NewEntry> entrySupplier) throws IOException {
+    PendingEvent event = addEvent(entrySupplier);
+    // Without the lock, so that the callers of a write resume in parallel.
+    event.wakeup.acquireUninterruptibly();
+    if (!event.isFinished) {
+      writeGroup();
+    }
+    if (event.failure instanceof IOException failure) {
+      throw failure;
+    } else if (event.failure instanceof RuntimeException failure) {
+      throw failure;
+    } else if (event.failure instanceof Error failure) {
+      throw failure;
+    }
+    return event.entry;
+  }
+
+  private PendingEvent addEvent(Supplier<NewEntry> entrySupplier) {
     lock.lock();
     try {
       var event = new PendingEvent(entrySupplier.get());
       pending.add(event);
+      if (pending.size() == 1) {
+        event.wakeup.release();
+      }
       if (pending.size() >= expectedCount) {
         groupCompletion.signal();
       }
-      while (!event.isFinished) {
-        if (isWriting) {
-          writeEnd.awaitUninterruptibly();
-        } else {
-          writeGroup();
-        }
-      }
-      if (event.failure instanceof IOException failure) {
-        throw failure;
-      } else if (event.failure instanceof RuntimeException failure) {
-        throw failure;
-      } else if (event.failure instanceof Error failure) {
-        throw failure;
-      }
-      return event.entry;
+      return event;
     } finally {
       lock.unlock();
     }
   }
 
-  /** Releases the lock during the write. */
+  /** Finishes at least the first event. */
   private void writeGroup() {
-    isWriting = true;
+    long startNanos = System.nanoTime();
+    int finishedCount = 1;
+    List<PendingEvent> group = List.of();
+    Throwable failure = null;
     try {
-      waitForGroup();
-      List<NewEntry> entries = pending.stream().map(event -> event.entry).toList();
-      long startNanos = System.nanoTime();
-      int finishedCount = 1;
-      Throwable failure = null;
-      lock.unlock();
-      try {
-        finishedCount = writer.writeEvents(entries);
-      } catch (IOException | RuntimeException | Error e) {
-        failure = e;
-      } finally {
-        lock.lock();
-      }
-      long endNanos = System.nanoTime();
-      expectedCount = finishedCount == entries.size() ? pending.size() : 0;
+      group = collectGroup();
+      startNanos = System.nanoTime();
+      finishedCount = writer.writeEvents(group.stream().map(event -> event.entry).toList());
+    } catch (IOException | RuntimeException | Error e) {
+      failure = e;
+    }
+    long endNanos = System.nanoTime();
+    PendingEvent nextWriter;
+    lock.lock();
+    try {
+      expectedCount = failure == null && finishedCount == group.size() ? pending.size() : 0;
       groupDeadlineNanos = endNanos + (endNanos - startNanos) / 2;
       for (int index = 0; index < finishedCount; index++) {
         PendingEvent event = pending.remove();
         event.failure = failure;
         event.isFinished = true;
       }
+      nextWriter = pending.peek();
     } finally {
-      isWriting = false;
-      writeEnd.signalAll();
+      lock.unlock();
+    }
+    for (int index = 1; index < finishedCount; index++) {
+      group.get(index).wakeup.release();
+    }
+    if (nextWriter != null) {
+      nextWriter.wakeup.release();
+    }
+  }
+
+  private List<PendingEvent> collectGroup() {
+    lock.lock();
+    try {
+      waitForGroup();
+      return List.copyOf(pending);
+    } finally {
+      lock.unlock();
     }
   }
 
