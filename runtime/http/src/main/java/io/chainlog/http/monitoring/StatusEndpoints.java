@@ -52,8 +52,7 @@ public final class StatusEndpoints {
             "/v1/status", Route.Access.AUTHENTICATED, this::sendStatus));
   }
 
-  private void sendStatus(HttpExchange exchange) {
-    MonitoringEndpoints.checkMonitoringPermission(exchange);
+  private synchronized CompletableFuture<byte[]> fetchStatus() {
     long nowNanos = System.nanoTime();
     if (cachedStatus == null
         || (cachedStatus.isDone() && nowNanos - cacheTimeNanos > CACHE_NANOS)) {
@@ -63,8 +62,13 @@ public final class StatusEndpoints {
               .apply(AdminJson.encodeJson(new AdminRequest.GetStatus(0)))
               .thenApplyAsync(StatusEndpoints::extractStatus);
     }
+    return cachedStatus;
+  }
+
+  private void sendStatus(HttpExchange exchange) {
+    MonitoringEndpoints.checkMonitoringPermission(exchange);
     exchange.respondWhenDone(
-        cachedStatus,
+        fetchStatus(),
         json -> {
           FullHttpResponse response =
               HttpExchange.createResponse(

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Bounds the request bodies that handlers hold on the heap, on one thread.
+ * Bounds the request bodies that handlers hold on the heap. Thread-safe.
  *
  * <p>A destination never holds more than remains free, so appends that wait for an unavailable log
  * take at most half of the remaining space. The requests of one destination proceed in order. Large
@@ -49,7 +49,7 @@ final class BodyBudget {
   }
 
   /** Runs {@code grantHandler} now or after a release. The handler must not call this budget. */
-  Reservation requestReservation(String destination, int byteCount, Runnable grantHandler) {
+  synchronized Reservation requestReservation(String destination, int byteCount, Runnable grantHandler) {
     var share = new Share(destination, byteCount <= MAX_SMALL_BODY_BYTES);
     var reservation =
         new Reservation(share, Math.min(byteCount, getMaxChargeBytes()), grantHandler);
@@ -120,24 +120,40 @@ final class BodyBudget {
     }
 
     boolean isWaiting() {
+      synchronized (BodyBudget.this) {
       return waiters.contains(this);
+      }
     }
 
     /** Returns whether an earlier request of this destination has long been without an answer. */
     boolean isDestinationStalled() {
+      synchronized (BodyBudget.this) {
       long nowNanos = nanoClock.getAsLong();
       return (isWaiting() && exceedsStalledBytes(this))
           || holders.stream()
               .takeWhile(holder -> nowNanos - holder.grantNanos >= STALL_NANOS)
               .anyMatch(holder -> holder.share.equals(share));
+}
     }
 
     private boolean hasStalledLately() {
       return stallNanosByDestination.containsKey(share.destination);
     }
 
+    /** Returns whether it was still waiting, in which case its handler never runs. */
+    boolean cancelWait() {
+      synchronized (BodyBudget.this) {
+        boolean wasWaiting = isWaiting();
+        if (wasWaiting) {
+          releaseBytes();
+        }
+        return wasWaiting;
+      }
+    }
+
     /** Releases the bytes, or cancels the wait for them. */
     void releaseBytes() {
+      synchronized (BodyBudget.this) {
       if (holders.remove(this)) {
         long nowNanos = nanoClock.getAsLong();
         if (nowNanos - grantNanos >= STALL_NANOS) {
@@ -150,6 +166,7 @@ final class BodyBudget {
         return;
       }
       grantReservations();
+      }
     }
   }
 }

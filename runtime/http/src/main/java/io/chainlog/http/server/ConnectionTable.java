@@ -10,6 +10,7 @@ import java.util.Set;
 /**
  * Bounds the connections of one HTTP listener without excluding health checks. A new connection
  * replaces the one that has been idle longest, and API requests cannot occupy all connections.
+ * Thread-safe.
  */
 final class ConnectionTable {
   /** The connections that remain for monitoring while {@code maxRequestCount} others are busy. */
@@ -25,7 +26,7 @@ final class ConnectionTable {
   }
 
   /** Closes {@code channel} itself only if no other connection is idle. */
-  void addConnection(Channel channel) {
+  synchronized void addConnection(Channel channel) {
     connectionCount++;
     idleChannels.add(channel);
     var _ = channel.closeFuture().addListener(_ -> removeConnection(channel));
@@ -38,7 +39,7 @@ final class ConnectionTable {
    * Marks the connection as busy, or throws {@link HttpError}. Outside the API it only becomes the
    * last to be replaced, because a caller without a credential may never read its responses.
    */
-  void beginRequest(Channel channel, Route route) {
+  synchronized void beginRequest(Channel channel, Route route) {
     if (route.isApi()) {
       if (apiChannels.size() >= maxRequestCount) {
         throw new HttpError(
@@ -53,14 +54,14 @@ final class ConnectionTable {
     }
   }
 
-  void finishRequest(Channel channel) {
+  synchronized void finishRequest(Channel channel) {
     apiChannels.remove(channel);
     if (channel.isOpen()) {
       idleChannels.addLast(channel);
     }
   }
 
-  private void removeConnection(Channel channel) {
+  private synchronized void removeConnection(Channel channel) {
     connectionCount--;
     idleChannels.remove(channel);
     apiChannels.remove(channel);

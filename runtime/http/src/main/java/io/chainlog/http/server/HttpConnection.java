@@ -363,8 +363,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
       return;
     }
     long waitNanos = System.nanoTime() - startNanos;
-    if (requested.isDestinationStalled()
-        || waitNanos > TimeUnit.SECONDS.toNanos(MEMORY_TIMEOUT_SECONDS)) {
+    // Another thread may have granted it by now, and has then queued its dispatch.
+    if ((requested.isDestinationStalled()
+        || waitNanos > TimeUnit.SECONDS.toNanos(MEMORY_TIMEOUT_SECONDS)) && requested.cancelWait()) {
       releaseBody();
       sendError(
           new HttpError(

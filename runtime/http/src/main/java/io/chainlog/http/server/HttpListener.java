@@ -22,10 +22,14 @@ import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.util.List;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Objects;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** An HTTP/1.1 server on a thread of its own, with TLS when security is on. */
+/** An HTTP/1.1 server on threads of its own, with TLS when security is on. */
 public final class HttpListener implements AutoCloseable {
 
   private static final long HEAP_BYTES =
@@ -42,13 +46,29 @@ public final class HttpListener implements AutoCloseable {
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final long IDLE_TIMEOUT_SECONDS = 60;
 
-  private final EventLoopGroup group = EventLoops.createGroup("http", 1);
+  /** Each thread has its own share of the direct memory, which must hold several large bodies. */
+  private static final int THREAD_COUNT =
+      Math.clamp(
+          Math.min(
+              Runtime.getRuntime().availableProcessors() / 2,
+              DIRECT_BYTES / (8 * HttpConnection.MAX_BODY_BYTES)),
+          1,
+          4);
+
+  /** Confined to one thread. */
+  private record Budgets(InputBudget input, OutputBudget output) {
+    void closeStalledConnections() {
+      input.closeStalledConnections(System.nanoTime());
+      output.closeStalledConnections(System.nanoTime());
+    }
+  }
+
+  private final EventLoopGroup group = EventLoops.createGroup("http", THREAD_COUNT);
+  private final Map<EventExecutor, Budgets> budgetsByLoop = new IdentityHashMap<>();
   private final ConnectionTable connections =
       new ConnectionTable(
           ConnectionLimits.computeLimits(DescriptorTable.getLimit(), true).httpLimit());
-  private final InputBudget inputBudget = new InputBudget(DIRECT_BYTES);
   private final BodyBudget handlerBudget = new BodyBudget(MAX_HANDLER_BYTES);
-  private final OutputBudget outputBudget = new OutputBudget(DIRECT_BYTES);
   private final Router router;
 
   private final Consumer<ErrorCode> errorRecorder;
@@ -56,9 +76,14 @@ public final class HttpListener implements AutoCloseable {
   private HttpListener(Router router, Consumer<ErrorCode> errorRecorder) {
     this.errorRecorder = errorRecorder;
     this.router = router;
-    var _ =
-        group.scheduleWithFixedDelay(
-            PeriodicTasks.guardTask(this::closeStalledConnections), 1, 1, TimeUnit.SECONDS);
+    long shareBytes = DIRECT_BYTES / THREAD_COUNT;
+    for (EventExecutor loop : group) {
+      var budgets = new Budgets(new InputBudget(shareBytes), new OutputBudget(shareBytes));
+      budgetsByLoop.put(loop, budgets);
+      var _ =
+          loop.scheduleWithFixedDelay(
+              PeriodicTasks.guardTask(budgets::closeStalledConnections), 1, 1, TimeUnit.SECONDS);
+    }
   }
 
   public static HttpListener startListener(
@@ -82,12 +107,8 @@ public final class HttpListener implements AutoCloseable {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
   }
 
-  private void closeStalledConnections() {
-    inputBudget.closeStalledConnections(System.nanoTime());
-    outputBudget.closeStalledConnections(System.nanoTime());
-  }
-
   private void acceptChannel(Channel channel) {
+    Budgets budgets = Objects.requireNonNull(budgetsByLoop.get(channel.eventLoop()));
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     connections.addConnection(channel);
     channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(128 << 10, 256 << 10));
@@ -107,9 +128,9 @@ public final class HttpListener implements AutoCloseable {
                 channel,
                 router,
                 connections,
-                inputBudget,
+                budgets.input(),
                 handlerBudget,
-                outputBudget,
+                budgets.output(),
                 errorRecorder));
   }
 }

@@ -36,6 +36,20 @@ class BodyBudgetTest {
     assertThat(grantedDestinations).containsExactly("a", "b", "small");
   }
 
+  @Test
+  void cancelsOnlyAReservationThatWasNotGranted() {
+    BodyBudget.Reservation granted = requestBytes("log", 2 << 20);
+    BodyBudget.Reservation waiting = requestBytes("log", 2 << 20);
+    BodyBudget.Reservation last = requestBytes("log", 2 << 20);
+
+    assertThat(granted.cancelWait()).isFalse();
+    assertThat(waiting.cancelWait()).isTrue();
+    assertThat(last.isWaiting()).isTrue();
+
+    granted.releaseBytes();
+    assertThat(last.cancelWait()).isFalse();
+  }
+
   private BodyBudget.Reservation requestBytes(String destination, int byteCount) {
     return budget.requestReservation(
         destination, byteCount, () -> grantedDestinations.add(destination));

@@ -38,7 +38,7 @@ public final class SecurityContext implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("security-reload").daemon().factory());
 
-  /** The key exchange and the signature would take most of an HTTP listener's only thread. */
+  /** The key exchange and the signature would take most of an HTTP listener's threads. */
   private final ExecutorService httpHandshakeExecutor =
       Executors.newFixedThreadPool(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_HANDSHAKE_THREAD_COUNT),
