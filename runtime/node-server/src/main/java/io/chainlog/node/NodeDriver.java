@@ -77,7 +77,6 @@ final class NodeDriver implements NodeEnvironment {
     core =
         new NodeCore(
             descriptor, config.controllerAddresses(), store, catalogFile, runtime.coreLoop(), this);
-    relayRoutes = RelayRoutes.createForNode(descriptor, runtime.sockets().getSecurity());
     replicationChannels =
         new ReplicationChannels(
             runtime.coreLoop(),
@@ -88,6 +87,7 @@ final class NodeDriver implements NodeEnvironment {
     pollSender = new PollSender(runtime, this::handlePollReply, core::handleControllerDisconnect);
     var backend = new NodeBackend(runtime, core);
     clientListener = new ClientListener(ClientPort.createPort(runtime), clientLoops, _ -> backend);
+    relayRoutes = RelayRoutes.createForNode(descriptor, runtime.sockets().getSecurity(), clientListener.createLocalConnector(backend));
     this.clientLoops = clientLoops;
   }
 

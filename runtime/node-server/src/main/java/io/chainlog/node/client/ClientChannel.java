@@ -304,7 +304,7 @@ final class ClientChannel implements ClientConnection {
     return output;
   }
 
-  private static int countBatchBytes(Response response) {
+  static int countBatchBytes(Response response) {
     int byteCount = 0;
     if (response instanceof Response.Entries entries) {
       for (RecordBatch batch : entries.batches()) {

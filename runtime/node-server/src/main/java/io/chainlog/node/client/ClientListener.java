@@ -32,6 +32,8 @@ public final class ClientListener {
   private final List<ClientLoop> loops;
   private final AtomicInteger nextLoopIndex = new AtomicInteger();
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final MemoryPool transitPool =
+      new MemoryPool(new MemoryLimits(Runtime.getRuntime().maxMemory()).getResponseBytes());
   private final ClientDrainer drainer = new ClientDrainer();
   private final ClientLoopMetrics metrics = new ClientLoopMetrics();
 
@@ -45,8 +47,6 @@ public final class ClientListener {
         () ->
             port.role() == CertificateRole.MEMBER
                 && connectionCount.get() > port.connectionLimit() / 4 * 3;
-    var transitPool =
-        new MemoryPool(new MemoryLimits(Runtime.getRuntime().maxMemory()).getResponseBytes());
     var barrier = new RoundBarrier();
     long inputBytes = MemoryBudget.getProcessBudget().getPartialInputBytes() / nodeLoops.size();
     var unsentPool = new MemoryPool(MemoryBudget.getProcessBudget().getUnsentResponseBytes());
@@ -83,6 +83,12 @@ public final class ClientListener {
 
   public ClientLoopMetrics getMetrics() {
     return metrics;
+  }
+
+  /** Returns how the clients inside a node connect to it, with {@code core} as its backend. */
+  public LocalConnector createLocalConnector(ClientBackend core) {
+    return (loop, listener, socketOpener) ->
+        new LocalReadConnection(core, transitPool, loop, listener, socketOpener);
   }
 
   public ClientDrainer getDrainer() {

@@ -8,6 +8,7 @@ import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.http.api.ClientGateway;
+import io.chainlog.node.client.LocalConnector;
 import io.chainlog.replication.ChainTable;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.EventLoop;
@@ -33,6 +34,7 @@ public final class RelayRoutes implements ClientGateway.Network {
   private final Map<String, String> localPeerAddress;
   private final String site;
   private final SecurityContext security;
+  private final LocalConnector localConnector;
   private final AtomicInteger nextNodeIndex =
       new AtomicInteger(ThreadLocalRandom.current().nextInt());
   private volatile Routes routes;
@@ -41,7 +43,8 @@ public final class RelayRoutes implements ClientGateway.Network {
       List<String> bootstrapAddresses,
       Map<String, String> localPeerAddress,
       String site,
-      SecurityContext security) {
+      SecurityContext security, LocalConnector localConnector) {
+    this.localConnector = localConnector;
     this.site = site;
     this.bootstrapAddresses = bootstrapAddresses;
     this.localPeerAddress = localPeerAddress;
@@ -49,12 +52,12 @@ public final class RelayRoutes implements ClientGateway.Network {
     this.routes = new Routes(0, localPeerAddress, List.of());
   }
 
-  public static RelayRoutes createForNode(NodeDescriptor node, SecurityContext security) {
+  public static RelayRoutes createForNode(NodeDescriptor node, SecurityContext security, LocalConnector localConnector) {
     return new RelayRoutes(
         List.of(node.clientAddress()),
         Map.of(node.clientAddress(), node.peerAddress()),
         node.site(),
-        security);
+        security, localConnector);
   }
 
   public static RelayRoutes createForGateway(GatewayDescriptor gateway, SecurityContext security) {
@@ -62,7 +65,7 @@ public final class RelayRoutes implements ClientGateway.Network {
         ANY_NODE_ADDRESSES,
         Map.of(gateway.peerAddress(), gateway.peerAddress()),
         gateway.site(),
-        security);
+        security, (_, listener, socketOpener) -> socketOpener.apply(listener));
   }
 
   /** Runs on the thread that owns {@code table}. */
@@ -113,6 +116,11 @@ public final class RelayRoutes implements ClientGateway.Network {
                   : candidates.get(
                       Math.floorMod(nextNodeIndex.getAndIncrement(), candidates.size())),
               listener);
+        }
+        String ownAddress = localPeerAddress.get(address);
+        if (ownAddress != null) {
+          return localConnector.openConnection(
+              loop, listener, inner -> peerConnector.openConnection(ownAddress, inner));
         }
         String peerAddress = routes.peerAddresses().get(address);
         return peerAddress == null
