@@ -1,8 +1,15 @@
 import module java.base;
 
 import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
+import io.chainlog.client.StartPosition;
+import io.chainlog.client.Subscription;
+import io.chainlog.client.SubscriptionListener;
 import io.chainlog.client.queue.DiskQueue;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.launcher.LocalCluster;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.bootstrap.Bootstrap;
@@ -18,7 +25,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.chainlog.platform.EventLoops;
 import java.net.http.HttpClient;
 
-/** The cases of {@code measure-interfaces}. Each is a closed loop on one log, and on one node. */
+/** The cases of {@code measure-interfaces}. Appends are a closed loop on one log, and on one node. */
 final class MeasureInterfaces {
   static final LogName LOG = new LogName("default", 0);
   static final int CONNECTION_COUNT = 32;
@@ -51,6 +58,7 @@ final class MeasureInterfaces {
             case "batch" -> measureBatches(clientId, Integer.parseInt(fields[1]));
             case "queue" ->
                 measureQueue(clientId, Integer.parseInt(fields[1]), Integer.parseInt(fields[2]));
+            case "replay" -> measureReplay(clientId, Integer.parseInt(fields[1]));
             default -> throw new IllegalArgumentException("unknown case=" + name);
           };
       IO.println("%-16s %s".formatted(name, result));
@@ -177,6 +185,61 @@ final class MeasureInterfaces {
             return 1;
           };
       return measureRate(Collections.nCopies(threadCount, enqueue));
+    }
+  }
+
+  /**
+   * Stores 1.2 GB in rounds of 448 entries, divided among the logs of a new topic. It then replays
+   * the 70% of each log that no cache holds, with one subscription at a time, twice.
+   */
+  String measureReplay(String topic, int logCount) throws Exception {
+    clients
+        .cluster
+        .getAdminClient()
+        .sendRequest(
+            new AdminRequest.CreateTopic(topic, logCount, 3, 2, 0, 0), AdminResponse.Result.class);
+    var payload = new byte[1000];
+    int entryCount = 448 * 2700;
+    try (ChainlogClient client = clients.connectClient(token, topic)) {
+      for (int round = 0; round < entryCount / 448; round++) {
+        IntStream.range(0, 448)
+            .mapToObj(index -> client.append(new LogName(topic, index * logCount / 448), payload))
+            .toList()
+            .forEach(result -> result.join().getOffsetOrThrow());
+      }
+      long replayedCount = entryCount / logCount * 7L / 10;
+      var rates = new ArrayList<Long>();
+      for (int pass = 0; pass < 2; pass++) {
+        long startNanos = System.nanoTime();
+        for (int index = 0; index < logCount; index++) {
+          replayLog(client, new LogName(topic, index), replayedCount);
+        }
+        rates.add(replayedCount * logCount * 1_000_000 / (System.nanoTime() - startNanos));
+      }
+      return rates + " MB/s";
+    }
+  }
+
+  static void replayLog(ChainlogClient client, LogName log, long entryCount) {
+    var end = new CompletableFuture<Boolean>();
+    var listener =
+        new SubscriptionListener() {
+          long receivedCount;
+
+          @Override
+          public void handleEntry(LogEntry entry) {
+            if (++receivedCount == entryCount) {
+              end.complete(true);
+            }
+          }
+
+          @Override
+          public void handleError(ChainlogException error) {
+            end.completeExceptionally(error);
+          }
+        };
+    try (Subscription _ = client.subscribe(log, StartPosition.atStart(), listener)) {
+      end.join();
     }
   }
 

@@ -219,7 +219,8 @@ final class MeasureIsolation {
   }
 
   String issueCredential() throws IOException {
-    var permissions = new Permissions(Set.of(Permissions.Action.APPEND), List.of("*"), "*");
+    var permissions =
+        new Permissions(Set.of(Permissions.Action.APPEND, Permissions.Action.READ), List.of("*"), "*");
     return ClusterAuthority.openAuthority(cluster.getAuthorityDirectory())
         .issueCredential(permissions, Duration.ofHours(1))
         .token();
