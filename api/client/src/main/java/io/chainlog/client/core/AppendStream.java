@@ -91,6 +91,10 @@ final class AppendStream extends PendingOperation {
     return log;
   }
 
+  boolean hasGrownWindow() {
+    return window.hasGrown();
+  }
+
   void submitAppend(AppendSubmission submission, long submitNanos, long nowNanos) {
     var append = new PendingAppend(this, submission, submitNanos);
     requestIds.registerAppend(append);

@@ -69,6 +69,10 @@ final class CongestionWindow {
     return inFlightCount == 0;
   }
 
+  boolean hasGrown() {
+    return windowBytes > INITIAL_BYTES;
+  }
+
   boolean hasSpace(int byteCount) {
     return isEmpty()
         || (lossCount < 2

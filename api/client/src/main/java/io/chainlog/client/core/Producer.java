@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Producer {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /** Each large batch of a relayed sender would otherwise take several round trips of slow start. */
+  private static final long WINDOW_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private record UnroutedAppend(AppendSubmission submission, long submitNanos) {}
 
   private final CoreContext context;
@@ -35,6 +38,9 @@ final class Producer {
   private final Map<String, TopicQueue> topicQueues = new HashMap<>();
   private int unfinishedCount;
   private boolean usesAutomaticIds;
+
+  /** Whether a timer decides on the disposal. There is at most one. */
+  private boolean isRetained;
 
   /** Whether an append has ended since the last check for idleness. */
   private boolean wasActive;
@@ -78,7 +84,9 @@ final class Producer {
     unfinishedCount++;
     if (requestId == Request.NO_REQUEST_ID && !usesAutomaticIds && whenDisposable != null) {
       usesAutomaticIds = true;
-      disposeWhenIdle(whenDisposable);
+      if (!isRetained) {
+        disposeWhenIdle(whenDisposable);
+      }
     }
     long nowNanos = context.getNowNanos();
     var append = new UnroutedAppend(submission, nowNanos);
@@ -96,7 +104,12 @@ final class Producer {
 
   void handleAppendEnd() {
     wasActive = true;
-    if (--unfinishedCount == 0 && !usesAutomaticIds && whenDisposable != null) {
+    if (--unfinishedCount > 0 || isRetained || whenDisposable == null) {
+      return;
+    }
+    if (streamsByLogId.values().stream().anyMatch(AppendStream::hasGrownWindow)) {
+      disposeWhenIdle(whenDisposable);
+    } else {
       whenDisposable.run();
     }
   }
@@ -106,9 +119,10 @@ final class Producer {
    * successor starts at the clock, which by then has passed the ids that may still commit.
    */
   private void disposeWhenIdle(Runnable disposal) {
+    isRetained = true;
     wasActive = false;
     context.scheduler.schedule(
-        IDLE_TIMEOUT_NANOS,
+        usesAutomaticIds ? IDLE_TIMEOUT_NANOS : WINDOW_RETENTION_NANOS,
         () -> {
           if (wasActive || unfinishedCount > 0) {
             disposeWhenIdle(disposal);

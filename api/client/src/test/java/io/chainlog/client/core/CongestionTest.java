@@ -6,6 +6,7 @@ import static io.chainlog.client.testing.SimulatedNetwork.MIDDLE;
 import static io.chainlog.client.testing.SimulatedNetwork.TAIL;
 import static io.chainlog.client.testing.SimulatedNetwork.appendText;
 import static io.chainlog.client.testing.SimulatedNetwork.createOptions;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.client.AppendResult;
@@ -13,6 +14,7 @@ import io.chainlog.client.ClientOptions;
 import io.chainlog.client.LogName;
 import io.chainlog.client.testing.FakeCluster;
 import io.chainlog.client.testing.SimulatedNetwork;
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import java.util.ArrayList;
@@ -60,6 +62,40 @@ class CongestionTest {
 
     assertThat(network.awaitResult(appendText(client, 1, "p".repeat(1 << 20))).attemptCount())
         .isEqualTo(1);
+  }
+
+  @Test
+  void keepsTheWindowOfARelayedSenderOnlyBetweenCloseBatches() {
+    network.oneWayNanos = 5_000_000;
+    relayBatch(0);
+    assertThat(relayBatch(1000)).as("one round trip").isLessThan(20);
+
+    network.scheduler.advanceMillis(3000);
+
+    assertThat(relayBatch(2000)).as("slow start").isGreaterThanOrEqualTo(30);
+  }
+
+  /** Returns the simulated milliseconds for 1 MB of another client id. */
+  private long relayBatch(int firstRequestId) {
+    var results = new ArrayList<CompletableFuture<AppendResult>>();
+    for (int id = firstRequestId; id < firstRequestId + 1000; id++) {
+      var result = new CompletableFuture<AppendResult>();
+      results.add(result);
+      client.submitAppend(
+          new AppendSubmission(
+              "scanner",
+              LOG,
+              EntryFormat.encodeEntry("scanner".getBytes(UTF_8), id, new byte[1000]),
+              result::complete,
+              result,
+              client.getLastSeenFailure(true),
+              null,
+              requestId -> true,
+              null));
+    }
+    long durationMs = network.awaitAll(results);
+    assertThat(results).allMatch(result -> result.join().isAcknowledged());
+    return durationMs;
   }
 
   @Test
