@@ -105,11 +105,14 @@ public final class LogEntry {
     return ByteBuffer.wrap(batch.getBytes(), payloadIndex, getPayloadLength()).slice();
   }
 
+  /** Returns the number of stored bytes. */
+  public int getEncodedLength() {
+    return EntryFormat.getEntryLength(batch.getBytes(), entryIndex);
+  }
+
   /** Returns a copy of the stored bytes; see {@link EntryFormat}. */
   public byte[] copyEncodedEntry() {
-    byte[] bytes = batch.getBytes();
-    return Arrays.copyOfRange(
-        bytes, entryIndex, entryIndex + EntryFormat.getEntryLength(bytes, entryIndex));
+    return Arrays.copyOfRange(batch.getBytes(), entryIndex, entryIndex + getEncodedLength());
   }
 
   @Override

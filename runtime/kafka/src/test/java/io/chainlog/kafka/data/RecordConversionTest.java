@@ -13,6 +13,7 @@ import io.chainlog.protocol.RecordBatch;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -64,6 +65,35 @@ class RecordConversionTest {
         .containsExactly(40L, 41L, 42L);
     assertThat(RecordEncoder.encodeRecords(stored, 1, 1, /* addsRequestIds= */ false).records())
         .hasSize(1);
+  }
+
+  @Test
+  void writesTheSameBytesAsKafkasBuilder() {
+    MemoryRecords expected = MemoryRecords.withRecords(40, Compression.NONE, 1, RECORDS);
+    List<LogEntry> stored =
+        storeEntries(convertBatch(MemoryRecords.withRecords(Compression.NONE, RECORDS)));
+
+    assertThat(RecordEncoder.encodeRecords(stored, 1, MAX_BYTES, /* addsRequestIds= */ false).buffer())
+        .isEqualTo(expected.buffer());
+  }
+
+  @Test
+  void startsABatchAtItsSizeLimitAndAtALargeGap() {
+    var large = new SimpleRecord(5, new byte[60_000], new byte[20_000]);
+    var entries =
+        new ArrayList<>(
+            storeEntries(
+                convertBatch(MemoryRecords.withRecords(Compression.NONE, large, large, large))));
+    entries.add(new LogEntry(entries.getFirst().getBatch(), RecordBatch.HEADER_BYTES, 1L << 40));
+
+    MemoryRecords fetched =
+        RecordEncoder.encodeRecords(entries, 1, MAX_BYTES, /* addsRequestIds= */ true);
+
+    assertThat(fetched.batches())
+        .allMatch(batch -> batch.isValid())
+        .extracting(batch -> batch.baseOffset())
+        .containsExactly(40L, 42L, 1L << 40);
+    assertThat(fetched.records()).hasSize(4).allMatch(record -> record.keySize() == 60_000);
   }
 
   @Test
