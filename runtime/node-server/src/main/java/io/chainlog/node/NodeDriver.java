@@ -87,7 +87,11 @@ final class NodeDriver implements NodeEnvironment {
     pollSender = new PollSender(runtime, this::handlePollReply, core::handleControllerDisconnect);
     var backend = new NodeBackend(runtime, core);
     clientListener = new ClientListener(ClientPort.createPort(runtime), clientLoops, _ -> backend);
-    relayRoutes = RelayRoutes.createForNode(descriptor, runtime.sockets().getSecurity(), clientListener.createLocalConnector(backend));
+    relayRoutes =
+        RelayRoutes.createForNode(
+            descriptor,
+            runtime.sockets().getSecurity(),
+            clientListener.createLocalConnector(backend));
     this.clientLoops = clientLoops;
   }
 

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Producer {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  /** Each large batch of a relayed sender would otherwise take several round trips of slow start. */
+  /**
+   * Each large batch of a relayed sender would otherwise take several round trips of slow start.
+   */
   private static final long WINDOW_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record UnroutedAppend(AppendSubmission submission, long submitNanos) {}

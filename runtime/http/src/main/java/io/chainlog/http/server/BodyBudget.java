@@ -49,7 +49,8 @@ final class BodyBudget {
   }
 
   /** Runs {@code grantHandler} now or after a release. The handler must not call this budget. */
-  synchronized Reservation requestReservation(String destination, int byteCount, Runnable grantHandler) {
+  synchronized Reservation requestReservation(
+      String destination, int byteCount, Runnable grantHandler) {
     var share = new Share(destination, byteCount <= MAX_SMALL_BODY_BYTES);
     var reservation =
         new Reservation(share, Math.min(byteCount, getMaxChargeBytes()), grantHandler);
@@ -121,19 +122,19 @@ final class BodyBudget {
 
     boolean isWaiting() {
       synchronized (BodyBudget.this) {
-      return waiters.contains(this);
+        return waiters.contains(this);
       }
     }
 
     /** Returns whether an earlier request of this destination has long been without an answer. */
     boolean isDestinationStalled() {
       synchronized (BodyBudget.this) {
-      long nowNanos = nanoClock.getAsLong();
-      return (isWaiting() && exceedsStalledBytes(this))
-          || holders.stream()
-              .takeWhile(holder -> nowNanos - holder.grantNanos >= STALL_NANOS)
-              .anyMatch(holder -> holder.share.equals(share));
-}
+        long nowNanos = nanoClock.getAsLong();
+        return (isWaiting() && exceedsStalledBytes(this))
+            || holders.stream()
+                .takeWhile(holder -> nowNanos - holder.grantNanos >= STALL_NANOS)
+                .anyMatch(holder -> holder.share.equals(share));
+      }
     }
 
     private boolean hasStalledLately() {
@@ -154,18 +155,18 @@ final class BodyBudget {
     /** Releases the bytes, or cancels the wait for them. */
     void releaseBytes() {
       synchronized (BodyBudget.this) {
-      if (holders.remove(this)) {
-        long nowNanos = nanoClock.getAsLong();
-        if (nowNanos - grantNanos >= STALL_NANOS) {
-          stallNanosByDestination.put(share.destination, nowNanos);
-        } else {
-          stallNanosByDestination.remove(share.destination);
+        if (holders.remove(this)) {
+          long nowNanos = nanoClock.getAsLong();
+          if (nowNanos - grantNanos >= STALL_NANOS) {
+            stallNanosByDestination.put(share.destination, nowNanos);
+          } else {
+            stallNanosByDestination.remove(share.destination);
+          }
+          addBytes(share, -byteCount);
+        } else if (!waiters.remove(this)) {
+          return;
         }
-        addBytes(share, -byteCount);
-      } else if (!waiters.remove(this)) {
-        return;
-      }
-      grantReservations();
+        grantReservations();
       }
     }
   }

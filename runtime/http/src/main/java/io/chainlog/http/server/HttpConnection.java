@@ -365,7 +365,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject>
     long waitNanos = System.nanoTime() - startNanos;
     // Another thread may have granted it by now, and has then queued its dispatch.
     if ((requested.isDestinationStalled()
-        || waitNanos > TimeUnit.SECONDS.toNanos(MEMORY_TIMEOUT_SECONDS)) && requested.cancelWait()) {
+            || waitNanos > TimeUnit.SECONDS.toNanos(MEMORY_TIMEOUT_SECONDS))
+        && requested.cancelWait()) {
       releaseBody();
       sendError(
           new HttpError(

@@ -7,16 +7,15 @@ import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.Header;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.DefaultRecord;
-import org.apache.kafka.common.utils.internals.ByteUtils;
-import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts entries to uncompressed Kafka record batches. It writes the records itself, because
@@ -26,7 +25,9 @@ final class RecordEncoder {
   /** More than the length fields and deltas of one record. */
   private static final int RECORD_OVERHEAD_BYTES = 20;
 
-  /** A consumer verifies a whole batch before it parses it, so a batch should fit into its cache. */
+  /**
+   * A consumer verifies a whole batch before it parses it, so a batch should fit into its cache.
+   */
   private static final int MAX_BATCH_BYTES = 128 << 10;
 
   /** Its value is {@code CLIENT_ID/REQUEST_ID}. It follows the entry's own headers. */

@@ -73,7 +73,8 @@ class RecordConversionTest {
     List<LogEntry> stored =
         storeEntries(convertBatch(MemoryRecords.withRecords(Compression.NONE, RECORDS)));
 
-    assertThat(RecordEncoder.encodeRecords(stored, 1, MAX_BYTES, /* addsRequestIds= */ false).buffer())
+    assertThat(
+            RecordEncoder.encodeRecords(stored, 1, MAX_BYTES, /* addsRequestIds= */ false).buffer())
         .isEqualTo(expected.buffer());
   }
 

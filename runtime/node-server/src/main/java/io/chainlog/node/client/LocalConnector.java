@@ -7,7 +7,9 @@ import java.util.function.Function;
 
 /** Connects a client inside a server to that server. */
 public interface LocalConnector {
-  /** {@code listener} runs on {@code clientLoop}. {@code socketOpener} connects to the peer port. */
+  /**
+   * {@code listener} runs on {@code clientLoop}. {@code socketOpener} connects to the peer port.
+   */
   Connection openConnection(
       Executor clientLoop,
       ConnectionListener listener,

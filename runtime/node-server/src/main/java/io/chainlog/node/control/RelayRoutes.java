@@ -43,7 +43,8 @@ public final class RelayRoutes implements ClientGateway.Network {
       List<String> bootstrapAddresses,
       Map<String, String> localPeerAddress,
       String site,
-      SecurityContext security, LocalConnector localConnector) {
+      SecurityContext security,
+      LocalConnector localConnector) {
     this.localConnector = localConnector;
     this.site = site;
     this.bootstrapAddresses = bootstrapAddresses;
@@ -52,12 +53,14 @@ public final class RelayRoutes implements ClientGateway.Network {
     this.routes = new Routes(0, localPeerAddress, List.of());
   }
 
-  public static RelayRoutes createForNode(NodeDescriptor node, SecurityContext security, LocalConnector localConnector) {
+  public static RelayRoutes createForNode(
+      NodeDescriptor node, SecurityContext security, LocalConnector localConnector) {
     return new RelayRoutes(
         List.of(node.clientAddress()),
         Map.of(node.clientAddress(), node.peerAddress()),
         node.site(),
-        security, localConnector);
+        security,
+        localConnector);
   }
 
   public static RelayRoutes createForGateway(GatewayDescriptor gateway, SecurityContext security) {
@@ -65,7 +68,8 @@ public final class RelayRoutes implements ClientGateway.Network {
         ANY_NODE_ADDRESSES,
         Map.of(gateway.peerAddress(), gateway.peerAddress()),
         gateway.site(),
-        security, (_, listener, socketOpener) -> socketOpener.apply(listener));
+        security,
+        (_, listener, socketOpener) -> socketOpener.apply(listener));
   }
 
   /** Runs on the thread that owns {@code table}. */

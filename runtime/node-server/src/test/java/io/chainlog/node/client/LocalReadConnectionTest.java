@@ -147,7 +147,8 @@ class LocalReadConnectionTest {
     public void handleAppend(ClientConnection client, AppendView append) {}
 
     @Override
-    public void handleAdmin(ClientConnection client, ClientSession session, Request.Admin request) {}
+    public void handleAdmin(
+        ClientConnection client, ClientSession session, Request.Admin request) {}
 
     @Override
     public void handleClientClose(ClientConnection client) {}
