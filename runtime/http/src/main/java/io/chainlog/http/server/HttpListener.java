@@ -22,7 +22,7 @@ import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,7 +64,7 @@ public final class HttpListener implements AutoCloseable {
   }
 
   private final EventLoopGroup group = EventLoops.createGroup("http", THREAD_COUNT);
-  private final Map<EventExecutor, Budgets> budgetsByLoop = new IdentityHashMap<>();
+  private final Map<EventExecutor, Budgets> budgetsByLoop = new HashMap<>();
   private final ConnectionTable connections =
       new ConnectionTable(
           ConnectionLimits.computeLimits(DescriptorTable.getLimit(), true).httpLimit());
