@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  *     readers can raise this eightfold
  * @param hintTableEntries the request hints in memory at which a checkpoint writes them to disk
  * @param clientCacheBytes the size of the client index's cache; ids that wait for a checkpoint take
- *     up to half as much again
+ *     up to half as much again, and its filter a quarter
  * @param reservedDiskBytes the free space below which the disk counts as full
  * @param scrubBytesPerSecond the lowest rate at which all files are verified in the background
  */
@@ -50,7 +50,9 @@ public record StorageOptions(
         dataFileBytes,
         checkpointDelayMs,
         Math.min(cacheBytes, budget.getBytes(MemoryBudget.Part.BATCH_CACHE) / 8),
-        (int) Math.min(hintTableEntries, budget.getBytes(MemoryBudget.Part.DEDUPLICATION) / 2 / 64),
+        (int)
+            Math.min(
+                hintTableEntries, budget.getBytes(MemoryBudget.Part.DEDUPLICATION) * 5 / 12 / 64),
         Math.min(clientCacheBytes, budget.getBytes(MemoryBudget.Part.DEDUPLICATION) / 3),
         reservedDiskBytes,
         scrubBytesPerSecond);

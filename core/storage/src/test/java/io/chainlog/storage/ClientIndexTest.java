@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +85,21 @@ final class ClientIndexTest {
       assertThat(findRequest(fixture, prefix + client, client)).isEqualTo(EXPIRED);
     }
     assertThat(fixture.findHighestRequestId(getLog(fixture), prefix)).hasValue(-1);
+  }
+
+  @Test
+  void decidesNewClientsFromMemoryAfterOthersHaveLeftTheCache() {
+    int clientCount = 1000;
+    for (int client = 0; client < clientCount; client++) {
+      commitEntries(List.of(new Entry("old" + client, 5, 0)));
+      fixture.runFor(10);
+    }
+
+    assertThat(isNewRequest("old0", 6)).as("the first client is cached").isFalse();
+    assertThat(IntStream.range(0, clientCount))
+        .noneMatch(client -> isNewRequest("old" + client, 5));
+    assertThat(IntStream.range(0, clientCount).filter(client -> isNewRequest("new" + client, 5)))
+        .hasSizeGreaterThan(clientCount * 95 / 100);
   }
 
   /** A follower commits without lookups, so only its syncs can slow the chain. */

@@ -53,6 +53,10 @@ final class AdmissionQueue {
     return flows.isEmpty();
   }
 
+  int getFlowCount() {
+    return flows.size();
+  }
+
   /** Returns whether {@code append} is bulk traffic behind the queued ones of its flow. */
   boolean isBulk(ClientConnection connection, AppendView append) {
     Flow flow = findFlow(connection, append);

@@ -52,6 +52,7 @@ public final class AppendPipeline {
   private int arrivalCount;
 
   private int slowRetryCount;
+  private int ticksSinceScan;
 
   public AppendPipeline(AppendServices services, MemberRole role) {
     this.services = services;
@@ -176,8 +177,13 @@ public final class AppendPipeline {
    * Frees the held appends of closed connections, and memory that the last appends did not need.
    */
   public void handleTick() {
-    waiting.removeAbandonedAppends(this::releaseAppend);
-    clientQueues.removeAbandonedAppends(this::releaseAppend);
+    // A longer backlog is scanned less often, so that waiting costs no more time.
+    if (++ticksSinceScan * BACKLOG_SLICE_COUNT
+        >= waiting.getFlowCount() + clientQueues.getClientCount()) {
+      ticksSinceScan = 0;
+      waiting.removeAbandonedAppends(this::releaseAppend);
+      clientQueues.removeAbandonedAppends(this::releaseAppend);
+    }
     sequencer.shrinkUnusedBuffer();
     services.quotas().handleTick();
   }
@@ -316,6 +322,10 @@ public final class AppendPipeline {
           && services.scheduler().getMonotonicNanos() - held.arrivalNanos >= Ticks.TICK_NANOS) {
         slowRetryCount++;
       }
+    } else if (held.isAbandoned()) {
+      // No client waits for the result of the lookup.
+      releaseAppend(held);
+      return AppendAdmission.Outcome.FINISHED;
     }
     return outcome;
   }

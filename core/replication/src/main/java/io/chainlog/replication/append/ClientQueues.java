@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The appends of clients that wait for an exact lookup, in order of arrival. A lookup holds back
@@ -78,12 +79,23 @@ final class ClientQueues {
     backlogBytes.clear();
   }
 
-  /** Removes the appends of closed connections. The lookup results of the others stay valid. */
+  int getClientCount() {
+    return queues.size();
+  }
+
+  /**
+   * Removes the appends of closed connections. The lookup results of the others stay valid. A
+   * client's first append stays until its lookup ends, so that its resends wait behind that lookup
+   * and add none, and the budget of held appends bounds the store's queue.
+   */
   void removeAbandonedAppends(Consumer<HeldAppend> action) {
     queues.forEach(
         (clientId, queue) -> {
-          queue.stream().filter(HeldAppend::isAbandoned).forEachOrdered(action);
-          if (!queue.removeIf(HeldAppend::isAbandoned)) {
+          HeldAppend first = queue.element();
+          Predicate<HeldAppend> isRemovable =
+              held -> held.isAbandoned() && !(held.lookupPending && held.equals(first));
+          queue.stream().filter(isRemovable).forEachOrdered(action);
+          if (!queue.removeIf(isRemovable)) {
             return;
           }
           backlogBytes.remove(clientId);

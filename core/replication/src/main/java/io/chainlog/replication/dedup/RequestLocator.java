@@ -12,10 +12,13 @@ import io.chainlog.storage.LogStore;
 import io.chainlog.storage.LookupResult;
 import io.chainlog.storage.StoredEntry;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Looks a request up in this replica and, if that cannot decide it or its disk is late, in the
@@ -36,11 +39,21 @@ public final class RequestLocator {
    */
   private static final int MAX_ATTEMPTS_PER_CHECK = 256;
 
+  // A hedge asks the holders before the own disk has answered. A few suffice to get an append past
+  // a stalled disk, whose sync then shows the stall. More would spread a busy head's load.
+  private static final int MAX_HEDGES_PER_CHECK = 2;
+  private static final int MAX_HEDGE_COUNT = 8;
+
   private final LogStore log;
   private final HolderDirectory holders;
   private final LogArchive archive;
   private final Scheduler scheduler;
   private final Map<Long, Lookup> lookups = new LinkedHashMap<>();
+
+  // Each lookup is in one of these, oldest first: the second once it has asked the holders.
+  private final Set<Lookup> localLookups = new LinkedHashSet<>();
+  private final Set<Lookup> remoteLookups = new LinkedHashSet<>();
+
   private boolean checkScheduled;
   private long lastLookupId;
   private long lastOwnResultNanos;
@@ -56,7 +69,8 @@ public final class RequestLocator {
   }
 
   /**
-   * Like {@link LogStore#findRequest}. It is {@code Undetermined} after 2 s without an answer.
+   * Like {@link LogStore#findRequest}. It is {@code Undetermined} once the holders have been asked
+   * for 2 s without an answer.
    *
    * @param comparedBytes how many bytes of the stored batch, from the request's entry on, the
    *     caller reads. A holder sends only the entries that fit without their extensions. If it is
@@ -68,6 +82,7 @@ public final class RequestLocator {
         new Lookup(
             ++lastLookupId, clientId, requestId, comparedBytes, log.getCommitOffset(), callback);
     lookups.put(lookup.lookupId, lookup);
+    localLookups.add(lookup);
     lookup.searchOwnLog();
     scheduleCheck();
   }
@@ -89,17 +104,24 @@ public final class RequestLocator {
   private void scheduleCheck() {
     if (!checkScheduled && !lookups.isEmpty()) {
       checkScheduled = true;
-      scheduler.schedule(LOCAL_TIMEOUT_NANOS, this::repeatLateLookups);
+      long dueNanos = scheduler.getMonotonicNanos() + LOCAL_TIMEOUT_NANOS;
+      scheduler.schedule(LOCAL_TIMEOUT_NANOS, () -> repeatLateLookups(dueNanos));
     }
   }
 
-  private void repeatLateLookups() {
+  private void repeatLateLookups(long dueNanos) {
     checkScheduled = false;
     long nowNanos = scheduler.getMonotonicNanos();
-    // A disk that still completes other lookups is busy, and not stalled.
-    long extensionNanos =
-        nowNanos - lastOwnResultNanos < LOCAL_TIMEOUT_NANOS ? BUSY_TIMEOUT_NANOS : 0;
-    lookups.values().stream()
+    // A disk that completes other lookups is not stalled, and results wait behind a late thread.
+    boolean isBusy =
+        nowNanos - lastOwnResultNanos < LOCAL_TIMEOUT_NANOS
+            || nowNanos - dueNanos >= LOCAL_TIMEOUT_NANOS;
+    long extensionNanos = isBusy ? BUSY_TIMEOUT_NANOS : 0;
+    long hedgeCount = remoteLookups.stream().filter(lookup -> lookup.searchingOwnLog).count();
+    Stream<Lookup> hedges =
+        localLookups.stream()
+            .limit(Math.clamp(MAX_HEDGE_COUNT - hedgeCount, 0, MAX_HEDGES_PER_CHECK));
+    Stream.concat(hedges, remoteLookups.stream())
         .filter(
             lookup ->
                 nowNanos - lookup.deadlineNanos >= (lookup.searchingOwnLog ? extensionNanos : 0))
@@ -155,6 +177,8 @@ public final class RequestLocator {
 
     private void askHolders() {
       attemptCount++;
+      localLookups.remove(this);
+      remoteLookups.add(this);
       var message =
           new PeerMessage.Lookup(
               log.getLogId(), holders.getEpoch(), lookupId, clientId, requestId, comparedBytes);
@@ -212,6 +236,8 @@ public final class RequestLocator {
 
     private void finishLookup(LookupResult result) {
       if (lookups.remove(lookupId) != null) {
+        localLookups.remove(this);
+        remoteLookups.remove(this);
         boolean isLost =
             result instanceof LookupResult.Found found
                 && OffsetRanges.findRange(holders.getAcceptedLosses(), found.entry().offset())

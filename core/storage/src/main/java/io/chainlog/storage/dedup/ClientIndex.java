@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * every replica therefore refuses, is dropped by a merge.
  *
  * <p>Each id is in a run or, until the next checkpoint, in memory. Adding one never reads the disk.
- * A cache of two generations decides a rising id; a miss needs a {@link ClientQuery}. Memory is
- * bounded because a checkpoint follows {@link #needsCheckpoint}, and syncs wait at {@link
- * #isMemoryExhausted}.
+ * A cache of two generations decides a rising id, and a filter a new client; a miss needs a {@link
+ * ClientQuery}. Memory is bounded because a checkpoint follows {@link #needsCheckpoint}, and syncs
+ * wait at {@link #isMemoryExhausted}.
  */
 public final class ClientIndex {
   /** In place of a request id: there is none. */
@@ -49,7 +50,10 @@ public final class ClientIndex {
   private ClientCache cache = new ClientCache();
 
   private ClientCache previousCache = new ClientCache();
-  private long cacheGeneration;
+
+  /** Null during the recovery. */
+  private @Nullable ClientFilter filter;
+
   private long maxGenerationBytes = Integer.MAX_VALUE;
   private RecentIds activeIds = new RecentIds(cache, 0);
 
@@ -62,13 +66,15 @@ public final class ClientIndex {
     this.hashSeed = hashSeed;
   }
 
+  /** May be called once. */
   public void setCacheBytes(long cacheBytes) {
     maxGenerationBytes = cacheBytes / 2;
+    filter = new ClientFilter(Math.ceilDiv(cacheBytes, 4));
   }
 
   /** Returns the part of an empty log, for an {@code indexId} that no run has. */
   public LogClients createClients(int indexId) {
-    return new LogClients(indexId, cacheGeneration);
+    return new LogClients(indexId, /* isFilterComplete= */ filter != null);
   }
 
   public long hashClientId(byte[] buffer, int index, int length) {
@@ -77,7 +83,8 @@ public final class ClientIndex {
 
   /** Returns whether the cache proves that {@code requestId} is not committed. */
   public boolean isNewId(LogClients clients, byte[] buffer, int index, int length, long requestId) {
-    int hash = hashRow(clients, hashClientId(buffer, index, length));
+    long clientHash = hashClientId(buffer, index, length);
+    int hash = hashRow(clients, clientHash);
     ClientCache generation = cache;
     int row = generation.findRow(hash, clients.indexId, buffer, index, length);
     if (row == ClientCache.NO_ROW) {
@@ -85,7 +92,7 @@ public final class ClientIndex {
       row = generation.findRow(hash, clients.indexId, buffer, index, length);
     }
     return row == ClientCache.NO_ROW
-        ? clients.completeGeneration == cacheGeneration && !isCacheFull()
+        ? isNewClient(clients, clientHash) && !isCacheOverfull()
         : generation.getVersion(row) == clients.cacheVersion && generation.isFreeId(row, requestId);
   }
 
@@ -119,8 +126,9 @@ public final class ClientIndex {
       int previousRow = previousCache.findRow(hash, clients.indexId, buffer, index, length);
       if (previousRow != ClientCache.NO_ROW) {
         cache.copyValues(row, previousCache, previousRow);
-      } else if (clients.completeGeneration == cacheGeneration) {
+      } else if (isNewClient(clients, clientHash)) {
         cache.loadRow(row, clients.cacheVersion, NO_ID);
+        Objects.requireNonNull(filter).addKey(clients.indexId, clientHash);
       }
     }
     return row;
@@ -219,7 +227,6 @@ public final class ClientIndex {
     if (isCacheFull()) {
       previousCache = cache;
       cache = new ClientCache();
-      cacheGeneration++;
     }
     RecentIds frozen = activeIds;
     activeIds = new RecentIds(cache, frozen.getRangeCount());
@@ -236,6 +243,12 @@ public final class ClientIndex {
     if (written != null) {
       replaceRuns(List.of(), List.of(written.run));
     }
+  }
+
+  private boolean isNewClient(LogClients clients, long clientHash) {
+    return clients.isFilterComplete
+        && filter != null
+        && !filter.mayContain(clients.indexId, clientHash);
   }
 
   private long getRangeLimit() {

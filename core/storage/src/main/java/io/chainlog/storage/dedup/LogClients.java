@@ -28,18 +28,18 @@ public final class LogClients {
    */
   int cacheVersion = ClientCache.NOT_LOADED + 1;
 
-  /** The cache generation that has a row for every client, as it has for a new log, or -1. */
-  long completeGeneration;
+  /** Whether the {@link ClientFilter} has every client, as it has for a log that began empty. */
+  boolean isFilterComplete;
 
   private long indexedEndOffset;
 
-  LogClients(int indexId, long completeGeneration) {
+  LogClients(int indexId, boolean isFilterComplete) {
     this.indexId = indexId;
-    this.completeGeneration = completeGeneration;
+    this.isFilterComplete = isFilterComplete;
   }
 
   public static LogClients restoreSnapshot(Snapshot snapshot, long commitOffset) {
-    var clients = new LogClients(snapshot.indexId, -1);
+    var clients = new LogClients(snapshot.indexId, /* isFilterComplete= */ false);
     clients.raiseIndexedEndOffset(snapshot.indexedEndOffset);
     snapshot.rangesWithoutHighestIds.forEach(clients.highestIds::uncoverRange);
     snapshot.rangesWithoutExactIds.forEach(clients.exactIds::uncoverRange);
@@ -78,7 +78,7 @@ public final class LogClients {
       highestIds.uncoverRange(new OffsetRange(fromOffset, toOffset));
       exactIds.uncoverRange(new OffsetRange(fromOffset, toOffset));
       cacheVersion++;
-      completeGeneration = -1;
+      isFilterComplete = false;
     }
   }
 

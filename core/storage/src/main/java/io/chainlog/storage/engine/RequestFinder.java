@@ -46,7 +46,52 @@ final class RequestFinder {
     this.clientFinder = clientFinder;
   }
 
+  /** Most retries are of recent entries, which a hint in memory finds without the client index. */
   void findRequest(
+      SharedFileLog log, byte[] clientId, long requestId, Consumer<LookupResult> callback) {
+    var offsets = new ArrayList<Long>(0);
+    storeState.hints.findRecentOffsets(computeHintKey(log, clientId, requestId), offsets);
+    if (offsets.isEmpty()) {
+      searchIndex(log, clientId, requestId, callback);
+      return;
+    }
+    Consumer<@Nullable StoredEntry> checker =
+        entry -> {
+          if (entry != null && isRequestedEntry(entry, clientId, requestId)) {
+            callback.accept(new LookupResult.Found(entry));
+          } else {
+            searchIndex(log, clientId, requestId, callback);
+          }
+        };
+    Runnable reader =
+        () -> {
+          if (isReadable(log, offsets.getLast())) {
+            entryReader.readEntry(log, offsets.getLast(), checker);
+          } else {
+            checker.accept(null);
+          }
+        };
+    runtime.scheduler().schedule(0, () -> log.runUnlessDeleted(reader));
+  }
+
+  private static boolean isReadable(SharedFileLog log, long offset) {
+    return offset >= log.getStartOffset() && offset < log.getCommitOffset();
+  }
+
+  private static boolean isRequestedEntry(StoredEntry entry, byte[] clientId, long requestId) {
+    byte[] bytes = entry.batch().getBytes();
+    int idIndex = entry.entryIndex() + EntryFormat.HEADER_BYTES;
+    int idEnd = EntryFormat.getPayloadIndex(bytes, entry.entryIndex());
+    return EntryFormat.getRequestId(bytes, entry.entryIndex()) == requestId
+        && Arrays.equals(bytes, idIndex, idEnd, clientId, 0, clientId.length);
+  }
+
+  private long computeHintKey(SharedFileLog log, byte[] clientId, long requestId) {
+    long clientHash = storeState.clients.hashClientId(clientId, 0, clientId.length);
+    return HintIndex.computeKey(log.getLogId(), clientHash, requestId);
+  }
+
+  private void searchIndex(
       SharedFileLog log, byte[] clientId, long requestId, Consumer<LookupResult> callback) {
     var query = new ClientQuery(log.state.clients, clientId, requestId);
     long commitOffset = log.getCommitOffset();
@@ -133,8 +178,7 @@ final class RequestFinder {
       this.requestId = query.requestId;
       this.initialCommitOffset = initialCommitOffset;
       this.callback = callback;
-      long clientHash = storeState.clients.hashClientId(clientId, 0, clientId.length);
-      this.key = HintIndex.computeKey(log.getLogId(), clientHash, requestId);
+      this.key = computeHintKey(log, clientId, requestId);
       this.unsearchedOffsets = RangeSet.copyRanges(log.state.uncoveredOffsets.listRanges());
       unsearchedOffsets.addRange(log.getCommitOffset(), log.state.clients.getIndexedEndOffset());
       storeState.hints.findRecentOffsets(key, offsets);
@@ -149,7 +193,7 @@ final class RequestFinder {
     void checkNextOffset() {
       while (!offsets.isEmpty()) {
         long offset = offsets.removeLast();
-        if (offset >= log.getStartOffset() && offset < log.getCommitOffset()) {
+        if (isReadable(log, offset)) {
           entryReader.readEntry(log, offset, entry -> checkEntry(offset, entry));
           return;
         }
@@ -193,26 +237,19 @@ final class RequestFinder {
       } else {
         // Either the run is damaged, or a merge has replaced it since the lookup started.
         storeState.abandonHintRun(unreadableRun);
-        findRequest(log, clientId, requestId, callback);
+        searchIndex(log, clientId, requestId, callback);
       }
     }
 
     private void checkEntry(long offset, @Nullable StoredEntry entry) {
       if (entry == null) {
         unsearchedOffsets.addRange(offset, offset + 1);
-      } else if (isRequestedEntry(entry.batch().getBytes(), entry.entryIndex())) {
+      } else if (isRequestedEntry(entry, clientId, requestId)) {
         lastOffsetDifference = offset - requestId;
         callback.accept(new LookupResult.Found(entry));
         return;
       }
       checkNextOffset();
-    }
-
-    private boolean isRequestedEntry(byte[] bytes, int entryIndex) {
-      int idIndex = entryIndex + EntryFormat.HEADER_BYTES;
-      int idEnd = EntryFormat.getPayloadIndex(bytes, entryIndex);
-      return EntryFormat.getRequestId(bytes, entryIndex) == requestId
-          && Arrays.equals(bytes, idIndex, idEnd, clientId, 0, clientId.length);
     }
   }
 }
