@@ -43,6 +43,23 @@ class BusyLogFailoverTest {
   }
 
   @Test
+  void movesAHeadWithLateClientsOnceDuringABackoffThatFollowersHaveCaused() {
+    delayLinksRepeatedly(20);
+    cluster.runFor(1000);
+    assertThat(cluster.getMember(0)).isSameAs(head);
+
+    // From a follower, this report means that many clients are late.
+    cluster.getMember(1).hasBacklog = true;
+    cluster.waitUntil(300, () -> !cluster.getMember(0).equals(head));
+    cluster.nodes.forEach(node -> node.hasBacklog = false);
+    ModelNode secondHead = cluster.getMember(0);
+    cluster.getMember(1).hasBacklog = true;
+    cluster.runFor(10_000);
+
+    assertThat(cluster.getMember(0)).isSameAs(secondHead);
+  }
+
+  @Test
   void startsNoBackoffForMembersThatHaveStopped() {
     for (int count = 0; count < 5; count++) {
       ModelNode paused = cluster.getMember(1);

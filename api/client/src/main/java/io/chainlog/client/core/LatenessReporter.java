@@ -80,7 +80,12 @@ final class LatenessReporter {
       return lateNanos / 2;
     }
     reportedWaitNanos = waitedNanos;
-    lastReportNanos = nowNanos;
+    // The first reports about a narrowing link precede its queue, and may not move the head. If
+    // they
+    // counted here, all its clients would then be silent for the whole interval.
+    if (waitedNanos < expectedNanos || routeWatch.getLog().isGatewayRoute()) {
+      lastReportNanos = nowNanos;
+    }
     return lateNanos;
   }
 

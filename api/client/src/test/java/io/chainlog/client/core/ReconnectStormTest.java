@@ -137,6 +137,19 @@ class ReconnectStormTest {
   }
 
   @Test
+  void reportsAGrowingQueueAgainWhenItReachesHalfASecond() {
+    waitInQueue(1, 100);
+    waitInQueue(2, 180);
+    waitInQueue(3, 330);
+    network.cluster.received.clear();
+
+    waitInQueue(4, 600);
+
+    assertThat(network.cluster.countRequests(Request.ReportLateAppend.class))
+        .isEqualTo(DEVICE_COUNT);
+  }
+
+  @Test
   void keepsConnectionsWhoseQueueGrowsBeyondTheSilenceTimeout() {
     waitInQueue(1, 2500);
     waitInQueue(2, 4500);

@@ -73,13 +73,17 @@ final class HandoverPlanner {
     if (faultReport == HeadFaultReport.UNREACHABLE && canAdmit) {
       return "is not reached by its clients";
     }
-    if (health.getView().headAgeMs() < Timeouts.NEW_HEAD_MS || health.getView().inBackoff()) {
+    // A backoff that removals of followers have caused says nothing about the head's link to
+    // clients.
+    if (health.getView().headAgeMs()
+        < Math.max(Timeouts.NEW_HEAD_MS, health.getView().backoffMs())) {
       return null;
     }
     if (faultReport == HeadFaultReport.OVERLOADED && canAdmit) {
       return "is not busy, but many of its clients are late";
     }
-    return health.isWorthReplacing(head)
+    return !health.getView().inBackoff()
+            && health.isWorthReplacing(head)
             && (health.isSlow(head, Suspicion.Slowness.LASTING) || areFollowersPrompt(health))
         ? head.node().formatSlowness()
         : null;
