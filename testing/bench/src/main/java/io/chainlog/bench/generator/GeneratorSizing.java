@@ -26,6 +26,9 @@ record GeneratorSizing(
    */
   private static final double APPENDS_PER_THREAD_PER_S = 15_000;
 
+  /** With TLS and without the optimizing compiler, an append costs about 90 µs. */
+  private static final double UNOPTIMIZED_TLS_COST_FACTOR = 3;
+
   /** A payload of this size costs as much again as the append's system calls. */
   private static final double BYTES_PER_APPEND_COST = 16_384;
 
@@ -72,12 +75,14 @@ record GeneratorSizing(
     double ratePerS = findPeakRate(workload) / shard.count();
     long preloadBytes = workload.preload().hottestBytes() + workload.preload().eachBytes();
     double reconnectingCount = countReconnections(workload) / shard.count();
+    boolean expectsFaults = !workload.faults().isEmpty() || shard.count() > 1;
+    double costFactor = expectsFaults && workload.cluster().tls() ? UNOPTIMIZED_TLS_COST_FACTOR : 1;
     long neededThreadCount =
         Math.max(
             (long)
                 Math.ceil(
                     Math.max(
-                        ratePerS / APPENDS_PER_THREAD_PER_S,
+                        ratePerS * costFactor / APPENDS_PER_THREAD_PER_S,
                         reconnectingCount / RECONNECTS_PER_THREAD)),
             Math.min(MAX_PRELOAD_THREADS, preloadBytes / PRELOAD_BYTES_PER_THREAD));
     double sharedHeapBytes =
@@ -93,19 +98,22 @@ record GeneratorSizing(
         Math.clamp(
             workload.readers().tailingPerLog() + workload.readers().replaying(), 1, maxThreadCount),
         Math.min(heapMib, findMemoryMib() / 3 / (processCount + 1)),
-        !workload.faults().isEmpty() || shard.count() > 1);
+        expectsFaults);
   }
 
-  /** Returns the most connections to heads that the workload can replace at once. */
+  /** Returns the most connections that the workload can replace at once. */
   private static double countReconnections(Workload workload) {
     if (workload.faults().stream()
         .anyMatch(fault -> fault.action() == Fault.Action.RECONNECT_CLIENTS)) {
       return (double) workload.clients().count() * workload.clients().logsPerClient();
     }
     int logCount = workload.cluster().logs();
-    int movedLogCount =
-        workload.faults().isEmpty() ? 1 : Math.ceilDiv(logCount, workload.cluster().nodes());
-    double share = (double) workload.clients().logsPerClient() * movedLogCount / logCount;
+    // A client connects to each new member of its log, not only to a new head.
+    int changedLogCount =
+        workload.faults().isEmpty()
+            ? 1
+            : Math.ceilDiv(logCount * workload.cluster().chainLength(), workload.cluster().nodes());
+    double share = (double) workload.clients().logsPerClient() * changedLogCount / logCount;
     return workload.clients().count() * Math.min(1, share);
   }
 
