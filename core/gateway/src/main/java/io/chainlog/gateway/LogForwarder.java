@@ -30,6 +30,9 @@ final class LogForwarder {
   /** Longer than the pauses that a chain tolerates without replacing its head. */
   private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+  /** A log with an older append does not keep up. */
+  private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final GatewayContext context;
   private final LogChain chain;
   private final DrainTimer drainTimer;
@@ -95,6 +98,7 @@ final class LogForwarder {
   boolean isHealthy(long maxWaitNanos, long nowNanos) {
     return head != null
         && head.isResponsive()
+        && head.getAppendLink().getAnswerWaitNanos(nowNanos) < maxWaitNanos
         && retryCount == 0
         && (streams.isEmpty() || nowNanos - progressNanos < maxWaitNanos);
   }
@@ -112,12 +116,7 @@ final class LogForwarder {
         context.activeLogs.add(this);
       }
     }
-    // Bulk senders leave a quarter of the memory to the others.
-    long maxHeldBytes = context.environment.maxHeldBytes();
-    long limitBytes =
-        stream.isBulk(RelayedAppend.computeByteCount(append)) ? maxHeldBytes / 4 * 3 : maxHeldBytes;
-    if (stream.getHeldBytes() < Math.min(MAX_STREAM_BYTES, maxHeldBytes / 4)
-        && context.heldBytes < limitBytes) {
+    if (hasCapacity(stream, append, nowNanos)) {
       stream.addAppend(append, nowNanos);
     } else {
       AppendRefusals.refuseAppend(
@@ -130,6 +129,18 @@ final class LogForwarder {
     }
     updateStream(stream);
     sendAppends();
+  }
+
+  /** Bulk senders and logs with a backlog leave a quarter of the memory to the others. */
+  private boolean hasCapacity(RelayStream stream, AppendView append, long nowNanos) {
+    long maxHeldBytes = context.environment.maxHeldBytes();
+    if (stream.getHeldBytes() >= Math.min(MAX_STREAM_BYTES, maxHeldBytes / 4)
+        || context.heldBytes >= maxHeldBytes) {
+      return false;
+    }
+    return context.heldBytes < maxHeldBytes / 4 * 3
+        || !(stream.isBulk(RelayedAppend.computeByteCount(append))
+            || streams.values().iterator().next().getWaitNanos(nowNanos) >= BACKLOG_NANOS);
   }
 
   /** Starts new attempts if the head or the connection to it has changed. */
@@ -279,7 +290,7 @@ final class LogForwarder {
     if (unreachableNanos - reportedNanos >= Math.min(reportedNanos, MAX_REPORT_INTERVAL_NANOS)) {
       reportedNanos = unreachableNanos;
       chain.reportSilentHead(unreachableNanos + LATE_NANOS, link.isUsable());
-      if (unreachableNanos >= HANDOVER_NANOS) {
+      if (isHandoverDue()) {
         chain.confirmAllMembers(this::handOverDevices);
       }
     }
@@ -293,9 +304,18 @@ final class LogForwarder {
 
   /** The head works, so only this gateway's link to it has failed. */
   private void handOverDevices() {
-    if (unreachableNanos >= HANDOVER_NANOS) {
+    if (isHandoverDue()) {
       streams.keySet().forEach(key -> handover.accept(key.device()));
     }
+  }
+
+  /**
+   * An overloaded head also answers its followers and not its gateways, but its silences end. Every
+   * gateway sees those, so a move would only make each device resend all its appends.
+   */
+  private boolean isHandoverDue() {
+    return head != null
+        && unreachableNanos >= HANDOVER_NANOS + 4 * head.getAppendLink().getRecentDelayNanos();
   }
 
   /** Frees the appends of closed connections and those that have found no head. */

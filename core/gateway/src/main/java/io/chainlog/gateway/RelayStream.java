@@ -66,6 +66,12 @@ final class RelayStream {
     return heldBytes;
   }
 
+  /** Returns the age of the oldest append, or 0. */
+  long getWaitNanos(long nowNanos) {
+    RelayedAppend oldest = sentAppends.isEmpty() ? unsentAppends.peek() : sentAppends.peek();
+    return oldest == null ? 0 : nowNanos - oldest.arrivalNanos;
+  }
+
   boolean isBulk(int byteCount) {
     return heldBytes + byteCount > MAX_SPARSE_BYTES;
   }

@@ -36,6 +36,12 @@ final class RouteAnnouncer {
   /** A rebalance leaves a device alone for this long after its route has changed. */
   private static final long MIN_REBALANCE_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /**
+   * A device that has swapped its gateways is not handed over for this long, because a head may be
+   * silent to both.
+   */
+  private static final long MIN_HANDOVER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final long FIRST_TAKEOVER_WAIT_MS = 1000;
 
   /** A device without a connection to its primary loses nothing by a move. */
@@ -63,7 +69,10 @@ final class RouteAnnouncer {
     /** Until then, the device counts as waiting for its primary. */
     long reportExpiryNanos;
 
+    long nextHandoverNanos;
+
     Watcher(ClientConnection device, long nowNanos) {
+      this.nextHandoverNanos = nowNanos;
       this.device = device;
       this.reportExpiryNanos = nowNanos;
     }
@@ -185,7 +194,10 @@ final class RouteAnnouncer {
 
   /** Moves {@code device} to its spare, if this gateway is the primary. */
   void handOverDevice(ClientConnection device) {
-    swapGateways(device, current -> current.primary() == planner.getLocalNumber());
+    Watcher watcher = watchers.get(device);
+    if (watcher != null && context.getNowNanos() - watcher.nextHandoverNanos >= 0) {
+      swapGateways(device, current -> current.primary() == planner.getLocalNumber());
+    }
   }
 
   private void swapGateways(ClientConnection device, Predicate<GatewayAssignment> condition) {
@@ -270,6 +282,11 @@ final class RouteAnnouncer {
 
   private void recordEpoch(Watcher watcher, long epoch) {
     if (epoch > watcher.epoch) {
+      if (watcher.epoch != 0
+          && GatewayAssignment.decodeEpoch(epoch).spare()
+              == GatewayAssignment.decodeEpoch(watcher.epoch).primary()) {
+        watcher.nextHandoverNanos = context.getNowNanos() + MIN_HANDOVER_INTERVAL_NANOS;
+      }
       watcher.epoch = epoch;
       watcher.epochNanos = context.getNowNanos();
     }

@@ -164,6 +164,11 @@ final class Uplink {
     return answerNanos;
   }
 
+  /** Returns for how long the timed append has been unanswered, or 0. */
+  long getAnswerWaitNanos(long nowNanos) {
+    return timedAppendId == 0 ? 0 : nowNanos - timedAppendNanos;
+  }
+
   /** Registers the handler of every response with the returned id, until it is removed. */
   int addHandler(Consumer<Response> handler) {
     do {

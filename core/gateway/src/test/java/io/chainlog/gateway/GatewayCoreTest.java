@@ -173,6 +173,22 @@ class GatewayCoreTest {
   }
 
   @Test
+  void keepsMemoryForOtherLogsWhileOneIsStuck() {
+    submitAppend(device, "oldest", 0, 10);
+    cluster.runFor(1100);
+    for (int index = 0; device.failures.isEmpty(); index++) {
+      submitAppend(device, "client" + index, 0, 7000);
+    }
+    device.failures.clear();
+
+    submitAppend(device, "client", 1, 7000);
+    cluster.runFor(5);
+
+    assertThat(device.failures).isEmpty();
+    assertThat(cluster.getHeadLink(1).appends).hasSize(1);
+  }
+
+  @Test
   void repeatsNothingInTheNextTopicGeneration() {
     submitAppend(device, "client", 0, 10);
     cluster.runFor(5);

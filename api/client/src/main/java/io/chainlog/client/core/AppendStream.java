@@ -64,6 +64,9 @@ final class AppendStream extends PendingOperation {
   /** Whether {@code lastFailure} is a response of the head, and not backpressure. */
   private boolean isRefused;
 
+  /** Whether the next attempt must wait for the session's {@link RetryBudget}. */
+  private boolean needsRetryToken;
+
   private boolean isDraining;
   private boolean hasFinalRefusal;
   private int retryCount;
@@ -142,8 +145,9 @@ final class AppendStream extends PendingOperation {
     ChainlogException failure = findLastFailure();
     long waitedNanos = nowNanos - progressNanos;
     if (failure == null) {
-      // A head that acknowledges other clients is only slow.
-      waitedNanos = Math.min(waitedNanos, log.getHeadSilenceNanos(nowNanos));
+      // A head that acknowledges other clients is only slow, and a gateway that acknowledges other
+      // logs would be replaced by one with the same slow head.
+      waitedNanos = Math.min(waitedNanos, log.getWatchedLog().getHeadSilenceNanos(nowNanos));
     }
     long delayNanos = routeWatch.checkProgress(waitedNanos, isRouteSuspect(), nowNanos);
     awaitedAppend = findOldestAwaitedAppend();
@@ -169,8 +173,9 @@ final class AppendStream extends PendingOperation {
     if (response instanceof Response.Acknowledged acknowledged
         && acknowledged.requestId() == append.getRequestId()) {
       recordProgress(nowNanos);
-      log.recordAcknowledgement(nowNanos);
+      log.getWatchedLog().recordAcknowledgement(nowNanos);
       routeWatch.recordProgress();
+      boolean isRetry = lastFailure != null;
       retryCount = 0;
       lastFailure = null;
       isRefused = false;
@@ -180,6 +185,7 @@ final class AppendStream extends PendingOperation {
           append.entry.length, delayNanos, source.getRoundTrips().getMinNanos());
       append.offset = acknowledged.offset();
       reportAcknowledgements(nowNanos);
+      source.getRetryBudget().recordAcknowledgement(isRetry);
       return;
     }
     log.learnRoute(response);
@@ -293,6 +299,10 @@ final class AppendStream extends PendingOperation {
     long backoffNanos = context.computeBackoffNanos(RETRY_BASE_NANOS, retryCount++, maxNanos);
     retryNanos = nowNanos + Math.max(backoffNanos, isThrottled ? retryNanos - nowNanos : 0);
     window.recordRefusal();
+    // A gateway answers UNAVAILABLE only after it has held the append for a head for seconds.
+    needsRetryToken =
+        failure.getErrorCode() == ErrorCode.OVERLOADED
+            || (log.isGatewayRoute() && failure.getErrorCode() == ErrorCode.UNAVAILABLE);
     if (isBackpressure(failure)) {
       // The head has answered, so the backoff is not lateness.
       recordProgress(retryNanos);
@@ -370,6 +380,14 @@ final class AppendStream extends PendingOperation {
     if (hasLateAttempt(head, nowNanos)) {
       return;
     }
+    if (needsRetryToken && !isRefused) {
+      // The head owes no answer, so it is not late.
+      recordProgress(nowNanos);
+    }
+    if (needsRetryToken && !head.getRetryBudget().tryAcquireToken(this, nowNanos)) {
+      return;
+    }
+    needsRetryToken = false;
     if (isThrottled) {
       // A whole window would only earn the next pause, and a longer one.
       isThrottled = false;

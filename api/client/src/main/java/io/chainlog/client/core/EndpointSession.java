@@ -50,6 +50,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   private final EndpointIdentity identity;
   private final ConnectionHistory history;
   private final SilenceDetector silence;
+  private final RetryBudget retryBudget;
 
   /** The connection that the node has welcomed. */
   private @Nullable Connection connection;
@@ -68,6 +69,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     this.address = address;
     identity = new EndpointIdentity(context, address);
     history = new ConnectionHistory(context);
+    retryBudget = new RetryBudget(context);
     silence = new SilenceDetector(pool, roundTrips, queueing);
   }
 
@@ -166,6 +168,10 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
       closeConnection(
           createFailure(ErrorCode.UNAVAILABLE, "a request timed out behind an abandoned response"));
     }
+  }
+
+  RetryBudget getRetryBudget() {
+    return retryBudget;
   }
 
   StreamDeclarations getDeclarations() {

@@ -128,6 +128,41 @@ class CongestionTest {
   }
 
   @Test
+  void limitsTheRetriesOfManyStreamsTogether() {
+    int streamCount = 1000;
+    cluster.script =
+        request ->
+            request instanceof Request.Append
+                ? FakeCluster.refuseRequest(request, ErrorCode.OVERLOADED)
+                : null;
+    var results = new ArrayList<AppendResult>();
+    for (int index = 0; index < streamCount; index++) {
+      String clientId = "scanner-" + index;
+      byte[] entry = EntryFormat.encodeEntry(clientId.getBytes(UTF_8), 1, new byte[10]);
+      client.submitAppend(
+          new AppendSubmission(
+              clientId,
+              LOG,
+              entry,
+              results::add,
+              null,
+              client.getLastSeenFailure(true),
+              null,
+              id -> true,
+              null));
+    }
+    network.scheduler.advanceMillis(10_000);
+
+    assertThat(cluster.countRequests(Request.Append.class))
+        .as("first attempts, and ten retries a second")
+        .isBetween(streamCount + 100L, streamCount + 150L);
+    assertThat(cluster.countRequests(Request.ReportLateAppend.class)).isZero();
+    cluster.script = request -> null;
+    assertThat(network.scheduler.runUntil(() -> results.size() == streamCount)).isLessThan(300);
+    assertThat(results).allMatch(AppendResult::isAcknowledged);
+  }
+
+  @Test
   void resendsOnlyItsWindowOfABacklogAndOnlyOnce() {
     cluster.stallChain();
     var results = appendEvents(5000);

@@ -336,6 +336,67 @@ class GatewayFailoverScenarioTest extends GatewayScenario {
     assertThat(requests).hasSize(logCount - 1).hasOnlyElementsOfType(Request.Append.class);
   }
 
+  @RepeatedTest(1)
+  void movesEachDeviceAtMostOnceIfTheHeadIsSilentToAllGateways() {
+    startFleet();
+    long takeoverCount = sumTakeoverCounts();
+    cluster.getConsensus().getControllers().forEach(SimulatedController::pauseProcess);
+    String headId = getMembers().getFirst().getName();
+    network.blockMessages((from, to, _) -> SimulatedCluster.isGateway(from) && to.equals(headId));
+
+    Fleet.Period period = fleet.runLoad(APPENDS_PER_SECOND, 2_500);
+
+    assertThat(sumTakeoverCounts() - takeoverCount).isLessThanOrEqualTo(DEVICE_COUNT);
+    assertThat(period.resendCount()).isLessThan(period.backlogCount() / 2);
+  }
+
+  @RepeatedTest(1)
+  void keepsTheDevicesWhileTheHeadsQueueGrows() {
+    startFleet();
+    cluster.getConsensus().getControllers().forEach(SimulatedController::pauseProcess);
+    String headId = getMembers().getFirst().getName();
+
+    for (long stallMs = 100; stallMs <= 800; stallMs *= 2) {
+      Network.Rule stall =
+          network.blockMessages(
+              (from, to, _) -> SimulatedCluster.isGateway(from) && to.equals(headId));
+      loop.schedule(EventLoop.convertMillis(stallMs), () -> network.removeRule(stall));
+      assertThat(fleet.runLoad(APPENDS_PER_SECOND, stallMs + 100).resendCount())
+          .as("resends at stallMs=%d", stallMs)
+          .isZero();
+    }
+  }
+
+  @RepeatedTest(1)
+  void keepsADeviceWhoseOtherLogsAreAcknowledged() {
+    int logCount = 8;
+    cluster =
+        new SimulatedCluster(loop, new ClusterShape(4, 3, logCount, 3, 2, 200_000, 1_000_000));
+    startCluster();
+    startGateways(2);
+    var machine = new ClientMachine(cluster, "truck", Duration.ofMinutes(2));
+    ClientCore truck = machine.createClient("truck");
+    truck.append(new LogName(Operator.TOPIC, 0), 0, new byte[1], _ -> {});
+    runFor(7_000);
+    long resendCount = machine.getResendCount();
+    cluster.getConsensus().getControllers().forEach(SimulatedController::pauseProcess);
+    getMembers().getLast().pauseProcess();
+
+    var results = new ArrayList<AppendResult>();
+    int appendCount = 100;
+    for (int index = 1; index <= appendCount; index++) {
+      truck.append(new LogName(Operator.TOPIC, index % logCount), index, new byte[1], results::add);
+      runFor(25);
+    }
+
+    assertThat(results).hasSizeBetween(10, appendCount - 10).allMatch(AppendResult::isAcknowledged);
+    assertThat(machine.getResendCount()).isEqualTo(resendCount);
+  }
+
+  private long sumTakeoverCounts() {
+    return listTakeoverCounts().stream().mapToLong(Long::longValue).sum();
+  }
+
   private List<Long> listTakeoverCounts() {
     return cluster.getGateways().stream().map(each -> each.getCounts().takeoverCount()).toList();
   }
