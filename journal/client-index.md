@@ -54,6 +54,33 @@ because the runs are mirrored. No exact representation of sparse ids avoids that
 | Rate of those new client ids | not run | 39,000 to 74,000/s |
 | Shuffled new ids, 300 million entries, index evicted every 50 ms | not run | 11,000 to 15,000/s |
 
+## 500,000 client ids on each log
+
+At the next size, most appends are the first of their id in their log, and a node with 24 replicas adds 18,000 rows a second. Its cache is full after about 20 s.
+Each row is one run of three nodes on six shared cores, in ms of CPU time a second on a node.
+
+| Change | Checkpoint thread | Lookup threads |
+| --- | --- | --- |
+| Before | 304 | 190 |
+| A checkpoint sorts primitive words instead of a heap of keys; lookups wait up to 1 ms for a group | 68 | 155 |
+| A Bloom filter of all rows, 16 MiB at a heap of 2 GiB | 56 | Under 5 |
+
+I had judged the second row good enough, because the runs are in the page cache. On 88 nodes it was not: a head on a starved machine fell behind when its cache filled, and some appends were never acknowledged.
+These causes were found by reading, and each now has a bound:
+
+| Waiting created work | Now |
+| --- | --- |
+| A resend on a new stream freed its held append but left the lookup queued, and added another | The first append stays until its lookup ends, and resends wait behind it |
+| After 25 ms, 256 lookups of each log went to all holders at each check: 99,000 messages a second in the cluster | Two at a check, and eight at a time |
+| A lookup ended as undetermined after ten attempts, and started again at the end of the queue | Only those eight count attempts |
+| A resend of a committed entry searched the runs before the hints | The hints in memory come first |
+| Every tick scanned all held appends | A longer backlog is scanned less often |
+
+Merging a resend into the running lookup was rejected: its id may have been appended since that lookup began, and a stale "absent" would store it twice.
+
+**The filter does not cover the steady state.** It helps only for an id that is new to a log, on a replica that began empty in this process. Once each of 500,000 ids has used each log, a node has
+12 million rows and caches under one million, so the second row's cost returns. A table of all highest ids would need about 200 MB, and was not built.
+
 ## Why the index does not shrink under retention
 
 P2 says that a trimmed id is expired and that every other id is new, so the index must encode the set of all ids. Consecutive ids merge into one range

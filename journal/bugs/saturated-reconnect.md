@@ -38,5 +38,7 @@
 - **Third fix:** In `SaturationScenarioTest.drainsTheBacklogOfAnOutageAtSeventyPercentLoad`, most of the backlog was gone after 8 s, but the busiest devices still waited 7 s after 16 s.
   The light devices kept a queue of 300 ms, in which a window that had fallen to 16 appends grew by only an eighth in each round trip. The worst wait from 12 to 14 s after the outage was 6.9 s with that, 3.3 s with
   a half and 0.88 s with a doubling, which it now has below 500 ms. Those are single simulated runs.
+- **Profile:** At `00dff824`, with a profiler on a loaded machine, the backlog of 20,000 had grown to 28,000 after 16 s. Almost nothing was acknowledged for 4 s after the outage, while the one core served the handshakes.
+  The JIT compilers then took a quarter of it, about the spare capacity. Nothing was changed for this.
 - **Open:** The drain takes longer than its target of about 10 s, and at 11,200/s it did not end within 16 s. In one of nine runs, two heads handed over after the reconnect as not reached by their clients.
   The balancer caused up to three epochs in a run, also during the backlog. `300-processes.json` removed members during its warm-up in its one run, and was not repeated.
