@@ -354,3 +354,8 @@ submitted it to the client library, with and without append timeouts. `Submissio
 `ReturningNodeCatchesUp` checks who answers, that an acting head lacks no committed entry, and that no
 epoch is published in two versions. The simulator models consensus and does not run Raft, so the
 controllers' part is tested on real Raft replicas, in `StartupFilterTest` and `LostDiskTest`.
+
+## An upgrade beside a destroyed node
+
+Seed 81003027 left a chain in one site. Sites need a finalized cluster, and the controllers refused the finalization until a destroyed node was declared lost.
+The simulated operator ignored that refusal, so such runs never reached cluster version 4. It now follows the advice once the faults have ended. No check or timeout changed.

@@ -199,7 +199,7 @@ public final class Simulation {
 
   /** Repeats the request for the whole run, because a restore can lose its effect. */
   private static void finalizeUpgrade(EventLoop loop, Operator operator) {
-    operator.sendRequest(new AdminRequest.FinalizeUpgrade(false), _ -> {});
+    operator.finalizeUpgrade();
     loop.schedule(EventLoop.convertMillis(300), () -> finalizeUpgrade(loop, operator));
   }
 

@@ -346,6 +346,17 @@ public final class Operator {
     }
   }
 
+  /** Once the faults have ended, it declares the destroyed nodes that a refusal names lost. */
+  public void finalizeUpgrade() {
+    sendRequest(
+        new AdminRequest.FinalizeUpgrade(false),
+        response -> {
+          if (revertsMaintenance && response instanceof AdminResponse.Failure failure) {
+            declareDestroyedNodesLost(failure.message());
+          }
+        });
+  }
+
   /** Sends the preview that the controllers require, and then the confirmation. */
   public void acceptLostEnd(int logIndex, long minResumeOffset, long maxLostEntries) {
     acceptLostEnd(new LogName(TOPIC, logIndex), minResumeOffset, maxLostEntries);
