@@ -2,7 +2,6 @@ package io.chainlog.simulator;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ClusterVersion;
-import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.simulator.archive.ArchiveWorkload;
 import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.CostModel;

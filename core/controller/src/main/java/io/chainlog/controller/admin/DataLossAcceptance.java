@@ -5,6 +5,7 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.Reconfiguration;
@@ -20,6 +21,7 @@ import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans {@link AdminRequest.AcceptDataLoss}. A log whose end is known gives up only ranges. Any
@@ -117,12 +119,31 @@ final class DataLossAcceptance {
     return lost.isEmpty() ? "" : " --lost-entries " + OffsetRanges.countEntries(lost.ranges());
   }
 
+  /** A holder that is no member learns of a fence only with its next poll. */
+  private static void checkLongerReplicasReported(ChainView view, @Nullable ReplicaView survivor) {
+    ReplicaReport longest = survivor == null ? null : survivor.report();
+    for (ReplicaView holder : view.replicas().values()) {
+      ReplicaReport report = holder.report();
+      if (holder.node().isLive()
+          && !holder.isDiverged()
+          && report != null
+          && holder.findReport(view.getEpoch()) == null
+          && report.durablePosition().offset() > 0
+          && (longest == null || ReplicaReport.LENGTH_ORDER.compare(report, longest) > 0)) {
+        throw AdminException.rejectState(
+            "node %s has a longer replica of log %s, and has not confirmed epoch %d yet; repeat the preview, or stop that node to give its entries up"
+                .formatted(holder.getId(), view.log().formatName(), view.getEpoch()));
+      }
+    }
+  }
+
   private static AdminOutcome resumeFromLongestReplica(
       AdminRequest.AcceptDataLoss request,
       ChainView view,
       RecoveryPlanner recovery,
       Placement placement) {
     ReplicaView survivor = recovery.findLongestReplica();
+    checkLongerReplicasReported(view, survivor);
     LogPosition ownEnd = survivor == null ? LogPosition.ZERO : survivor.getEndPosition();
     long archivedOffset = ArchiveRules.findResumeOffset(view.topic(), view.log());
     boolean usesArchive = archivedOffset > ownEnd.offset();

@@ -246,13 +246,19 @@ public final class MemberRole implements EpochRole {
     return active ? ReplicaReport.Status.ACTIVE : ReplicaReport.Status.ACTIVATING;
   }
 
-  /** Appends the marker, or waits until no earlier head can hold a lease. */
+  /** Appends the marker, or waits until no earlier head can hold a lease and a gap has a time. */
   private void startEpoch() {
     long nowNanos = services.scheduler().getMonotonicNanos();
     long waitNanos =
         Math.max(earliestMarkerNanos - nowNanos, grants.computeRemainingNanos(nowNanos));
     if (waitNanos > 0) {
       scheduleMarker(waitNanos);
+      return;
+    }
+    // The age limit would trim the gap of a lost end at once if it had no timestamp.
+    if (resumeOffset > Math.max(log.getEndOffset(), services.bounds().getFirstOffset())
+        && !services.clock().canAssignTimestamps()) {
+      scheduleMarker(Ticks.TICK_NANOS);
       return;
     }
     if (continuesTerm) {

@@ -76,7 +76,7 @@ public final class TableFollower {
     return clock;
   }
 
-  /** Returns 0 until the first table has arrived. */
+  /** Returns 0 until the first table with a node has arrived. */
   public long getClusterId() {
     return clusterId;
   }
@@ -120,6 +120,10 @@ public final class TableFollower {
       clock.recordTime(reply.time(), poller.measureConfirmationAgeMs());
     }
     TableUpdate update = reply.update();
+    if (clusterId == 0 && update != null && update.baseVersion() == 0 && update.nodes().isEmpty()) {
+      // Controllers without nodes may have lost their disks, and get another id in an adoption.
+      return;
+    }
     if (update != null && table.applyUpdate(update)) {
       clusterId = reply.clusterId();
       if (!update.leaderships().isEmpty()) {

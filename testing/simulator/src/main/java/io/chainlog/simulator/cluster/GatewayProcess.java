@@ -74,7 +74,7 @@ public final class GatewayProcess implements TableFollower.Driver {
     return core;
   }
 
-  TableFollower getFollower() {
+  public TableFollower getFollower() {
     return follower;
   }
 

@@ -98,7 +98,7 @@ public final class SimulatedController implements ControllerEnvironment {
   }
 
   /** Returns the replicas in the last poll of {@code identity} that has reached this controller. */
-  List<ReplicaReport> listReportedReplicas(NodeIdentity identity) {
+  public List<ReplicaReport> listReportedReplicas(NodeIdentity identity) {
     Poll poll = lastPolls.get(identity);
     return poll == null ? List.of() : poll.replicas();
   }

@@ -8,6 +8,7 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.TrimBoundary;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -270,6 +271,31 @@ class DataLossScenarioTest extends Scenario {
                 replica.toString().contains(tail.getName())
                     && replica.toString().contains("DIVERGED"));
     assertMembersRefuse(lost);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void givesUpNoLongerReplicaThatRunsButHasNotLearnedOfTheFence() {
+    startChain(3);
+    nodeB.crashProcess();
+    appendEntries(3);
+    nodeA.wipeDisk();
+    nodeC.crashProcess();
+    List.of(nodeA, nodeB).forEach(SimulatedNode::startProcess);
+    runFor(5_000);
+    dropMessagesTo(nodeC, PollReply.class);
+    nodeC.startProcess();
+    var leader = cluster.getConsensus().getLeader();
+    waitUntil(
+        "the leader has a report of C",
+        () -> !leader.listReportedReplicas(nodeC.getProcess().getIdentity()).isEmpty());
+    runFor(20);
+
+    assertThat(acceptLoss(0, true))
+        .isInstanceOfSatisfying(
+            AdminResponse.Failure.class,
+            failure -> assertThat(failure.message()).contains(nodeC + " has a longer replica"));
+    operator.setRepairsLogs(true);
+    assertRecovery();
   }
 
   @RepeatedTest(SEED_COUNT)

@@ -2,11 +2,14 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
@@ -47,5 +50,27 @@ class GapRetentionScenarioTest extends Scenario {
         .as("timestamp of the gap")
         .isGreaterThan(lastEntryTimestampMs);
     assertRecovery();
+  }
+
+  /** Otherwise the age limit would trim the gap, and so reset the readers before it. */
+  @RepeatedTest(SEED_COUNT)
+  void writesTheGapOfALostEndOnlyWithATimestamp() {
+    cluster = new SimulatedCluster(loop, ClusterShape.createSingleLogShape(2));
+    cluster.startProcesses();
+    cluster.getNodes().getFirst().setWallClockStepMs(-3_600_000);
+    operator = new Operator(cluster);
+    operator.setRepairsLogs(false);
+    waitUntil("the chain is whole", operator::areChainsWhole);
+    SimulatedNode survivor = getMembers().getFirst();
+    getMembers().getLast().wipeDisk();
+    survivor.losePower();
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+    waitUntil("the log is fenced", () -> getChain().mode() == ChainConfiguration.Mode.FENCED);
+    runFor(200);
+
+    operator.acceptLostEnd(0, 0, 0);
+    waitUntil("the head has the gap", () -> getReplica(survivor).getEndOffset() > 0);
+
+    assertThat(getReplica(survivor).getLastTimestampMs()).as("timestamp of the gap").isPositive();
   }
 }
