@@ -91,7 +91,7 @@ In the store (`ScaleBenchmark`, 1 KB entries, one read of 1 MiB at a time, a qui
 | One of 64, batches of 3 | 154, 162 | 179, 180 | 23% |
 | One of 64, batches of 7 | 270, 244 | 323, 267 | 38% |
 
-The target of 70% is missed. A subscription has six reads in flight, and was not measured.
+The target of 70% is missed. A subscription has six reads in flight, and reaches 55 to 62% (`interfaces.md`).
 
 ## Result beside 1.1.0
 
