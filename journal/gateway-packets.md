@@ -2,6 +2,8 @@
 
 **Problem.** A gateway took 80 to 140 µs for each append, and on separate machines the network saturated before the processors did.
 
+[sparse-links.md](sparse-links.md) continues this for 100 gateways and 150 nodes.
+
 ## Roofline
 
 The costs of the calls are estimates, and I have no profile of a loaded gateway. With b appends in each write to a head:

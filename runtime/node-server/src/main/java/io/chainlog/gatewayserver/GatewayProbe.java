@@ -67,7 +67,7 @@ record GatewayProbe(
         counts.stream().mapToLong(GatewayCounts::flushCount).sum());
     metrics.addCounter(
         "gateway_takeovers",
-        "Clients that were moved away from a failed gateway.",
+        "Clients that were moved to another gateway.",
         counts.stream().mapToLong(GatewayCounts::takeoverCount).sum());
     metrics.addGauge(
         "gateway_held_bytes",
