@@ -48,12 +48,11 @@ class BusyLogFailoverTest {
     cluster.runFor(1000);
     assertThat(cluster.getMember(0)).isSameAs(head);
 
-    // From a follower, this report means that many clients are late.
-    cluster.getMember(1).hasBacklog = true;
+    cluster.getMember(1).reportsLateClients = true;
     cluster.waitUntil(300, () -> !cluster.getMember(0).equals(head));
-    cluster.nodes.forEach(node -> node.hasBacklog = false);
+    cluster.nodes.forEach(node -> node.reportsLateClients = false);
     ModelNode secondHead = cluster.getMember(0);
-    cluster.getMember(1).hasBacklog = true;
+    cluster.getMember(1).reportsLateClients = true;
     cluster.runFor(10_000);
 
     assertThat(cluster.getMember(0)).isSameAs(secondHead);

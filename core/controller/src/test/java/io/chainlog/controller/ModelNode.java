@@ -91,6 +91,9 @@ final class ModelNode implements PollConnection {
   boolean busy = true;
   boolean hasBacklog;
 
+  /** Whether it reports, as a follower, that many clients of the head are late. */
+  boolean reportsLateClients;
+
   /** Above 0, suspicions carry their delays, and so cause a poll in each step. */
   long appendsPerSecond;
 
@@ -393,10 +396,8 @@ final class ModelNode implements PollConnection {
   }
 
   private ChainActivity createActivity(int logId) {
-    // From a follower, the same report would accuse the head.
-    if (hasBacklog
-        && chains.containsKey(logId)
-        && chains.get(logId).findMemberIndex(identity) == 0) {
+    boolean isHead = chains.containsKey(logId) && chains.get(logId).findMemberIndex(identity) == 0;
+    if (isHead ? hasBacklog : reportsLateClients) {
       return new ChainActivity(true, 0, false, ChainActivity.HeadFaultReport.OVERLOADED);
     }
     return busy ? ChainActivity.BUSY : ChainActivity.IDLE;

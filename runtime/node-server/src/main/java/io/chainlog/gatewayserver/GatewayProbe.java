@@ -6,8 +6,8 @@ import io.chainlog.http.monitoring.MetricSet;
 import io.chainlog.http.monitoring.ProcessProbe;
 import io.chainlog.node.client.ClientListener;
 import io.chainlog.node.client.ClientPort;
+import io.chainlog.node.runtime.LatencyMetrics;
 import io.chainlog.replication.ChainTable;
-import io.chainlog.replication.metrics.LatencyHistogram;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -97,30 +97,20 @@ record GatewayProbe(
   private static void addLatencies(MetricSet metrics, List<GatewayCounts> counts) {
     var latencies = new GatewayLatencies();
     counts.forEach(loopCounts -> latencies.addDurations(loopCounts.latencies()));
-    addHistogram(
+    LatencyMetrics.addHistogram(
         metrics,
         "gateway_queue_latency_seconds",
         "Time from an append's arrival to its first write to a head.",
         latencies.queue());
-    addHistogram(
+    LatencyMetrics.addHistogram(
         metrics,
         "gateway_node_latency_seconds",
         "Time from an append's write to the head's answer.",
         latencies.node());
-    addHistogram(
+    LatencyMetrics.addHistogram(
         metrics,
         "gateway_response_latency_seconds",
         "Time from a head's answer to its write to the client.",
         latencies.response());
-  }
-
-  private static void addHistogram(
-      MetricSet metrics, String name, String help, LatencyHistogram histogram) {
-    metrics.addHistogram(
-        name,
-        help,
-        LatencyHistogram.getBoundsSeconds(),
-        histogram.copyCounts(),
-        histogram.getSumSeconds());
   }
 }
