@@ -150,7 +150,11 @@ def print_report(history: History, violations: list[Violation]) -> None:
         if printed_counts[promise] <= MAX_PRINTED_VIOLATIONS:
             print(f"VIOLATION {promise}: {message}")
     print("append attempts:", dict(Counter(append.outcome for append in history.appends)))
-    events = (f"{s.client_id} {event.outcome}" for s in history.sequences for event in s.events)
+    events = (
+        f"{sequence.client_id.rstrip('-0123456789')} {event.outcome}"
+        for sequence in history.sequences
+        for event in sequence.events
+    )
     print("library events:", dict(Counter(events)))
     print("checkpoint calls:", dict(Counter(call.outcome for call in history.checkpoint_calls)))
     print("queries:", dict(Counter(query.kind for query in history.queries)))
