@@ -8,7 +8,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 from .network import LOOPBACK, Host
@@ -136,6 +136,17 @@ async def start_client_process(
         if process.returncode is None:
             process.kill()
         await process.wait()
+
+
+@contextlib.contextmanager
+def suspend_processes(processes: list[ServerProcess]) -> Iterator[None]:
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for process in processes:
+            process.send_signal(signal.SIGCONT)
 
 
 async def run_command(command: list[str], security: ClientSecurity) -> tuple[int, str, str]:

@@ -3,7 +3,7 @@
 from .archive import ArchiveScenario
 from .base import Scenario
 from .compaction import CompactionScenario
-from .devices import DeviceScenario
+from .devices import DeviceScenario, ForwardedDeviceScenario
 from .gateways import GatewayScenario
 from .loss import LossScenario
 from .nodes import NetworkScenario, ProcessScenario, StarvationScenario
@@ -23,6 +23,7 @@ SCENARIOS: dict[str, type[Scenario]] = {
     "trims": TrimScenario,
     "compaction": CompactionScenario,
     "starvation": StarvationScenario,
+    "forwarded-devices": ForwardedDeviceScenario,
     "devices": DeviceScenario,
     "loss": LossScenario,
     "queue": QueueScenario,

@@ -2,13 +2,12 @@
 
 import asyncio
 import os
-import signal
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
 from ..http_client import record_rows
-from ..processes import ServerProcess, stop_processes
+from ..processes import ServerProcess, stop_processes, suspend_processes
 from ..session import LOG_COUNT, JsonObject, Session
 from ..workload import Client
 from .base import Faults, ScenarioOptions
@@ -119,12 +118,9 @@ class ArchiveScenario(GapScenario):
         await asyncio.sleep(2)
 
     async def _pause_store_and_wipe_head(self) -> None:
-        self._store.send_signal(signal.SIGSTOP)
-        try:
+        with suspend_processes([self._store]):
             await self.injector.scenarios["wipe_head"]()
             await asyncio.sleep(4)
-        finally:
-            self._store.send_signal(signal.SIGCONT)
 
     async def _stop_archivers(self) -> None:
         await stop_processes(self._archivers)

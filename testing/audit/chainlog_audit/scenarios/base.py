@@ -17,7 +17,7 @@ from ..java_drivers import JavaDrivers
 from ..kafka_clients import KafkaClients
 from ..local_cluster import LocalCluster, Topology
 from ..network import Host, create_bridge, create_host
-from ..processes import ServerProcess, run_command, stop_processes
+from ..processes import ServerProcess, run_command, stop_processes, suspend_processes
 from ..security import ClientSecurity, create_local_security
 from ..session import Session
 from ..workload import Client, WorkloadOptions, record_history
@@ -192,6 +192,11 @@ class Scenario:
             yield
         finally:
             await set_links(True)
+
+    @staticmethod
+    async def pause_processes(processes: list[ServerProcess], duration_s: float) -> None:
+        with suspend_processes(processes):
+            await asyncio.sleep(duration_s)
 
     async def flap_links(self) -> None:
         """Each short cut loses a few packets, which TCP then repeats."""

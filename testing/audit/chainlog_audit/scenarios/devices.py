@@ -7,9 +7,11 @@ from functools import partial
 
 from ..history import ACKNOWLEDGED, Event, EventSequence, create_event
 from ..local_cluster import Topology
+from ..processes import stop_processes
 from ..session import LOG_COUNT
 from ..workload import Client
 from .base import Faults, Scenario
+from .gateways import GATEWAY_HOLD_TIMEOUT_S
 
 # Rounds need two logs with the same head, and 128 connections that append within 100 ms.
 DEVICE_COUNT = 150
@@ -81,3 +83,23 @@ class DeviceScenario(Scenario):
         for log in range(LOG_COUNT):
             logs_by_head[self.session.get_head(log)].append(log)
         return max(logs_by_head.values(), key=len)
+
+
+class ForwardedDeviceScenario(DeviceScenario):
+    """The gateways hold the appends of many streams while their logs stall."""
+
+    topology = DeviceScenario.topology._replace(gateway_count=2)
+
+    def list_faults(self) -> Faults:
+        nodes, gateways = self.cluster.nodes, self.cluster.gateways
+        faults: Faults = [
+            ("flap_links", self.flap_links),
+            ("pause_nodes", partial(self.pause_processes, nodes, GATEWAY_HOLD_TIMEOUT_S + 2)),
+            ("pause_two_nodes", partial(self.pause_processes, nodes[:2], 3)),
+            ("cut_from_gateways", partial(self.isolate_head, gateways)),
+            *(("pause_gateway", partial(self.pause_processes, [g], 3)) for g in gateways),
+            *(("kill_gateway", partial(stop_processes, [g])) for g in gateways),
+            *self.select_faults("kill_head", "slow_down_node", "pause_processes", "wipe_head"),
+        ]
+        self.generator.shuffle(faults)
+        return faults

@@ -7,7 +7,7 @@ from functools import partial
 from ..faults import CONTROLLER_LEASE_S
 from ..http_client import send_http_request
 from ..local_cluster import Topology
-from ..processes import run_command, stop_processes
+from ..processes import run_command, stop_processes, suspend_processes
 from ..security import create_certificate
 from ..session import CHECKPOINT_TOPIC
 from ..workload import Client
@@ -19,6 +19,8 @@ COALESCING_RATE = 50
 WRITE_INTERVAL_METRIC = "chainlog_gateway_write_interval_seconds"
 # The documented takeover needs at most 1.3 s. The rest allows for a loaded machine.
 TAKEOVER_TIMEOUT_S = 10
+# After this time without a head, a gateway fails the appends that it holds.
+GATEWAY_HOLD_TIMEOUT_S = 5
 
 
 class GatewayScenario(Scenario):
@@ -49,7 +51,10 @@ class GatewayScenario(Scenario):
             ("terminate_gateways_in_turn", self._terminate_gateways_in_turn),
             ("pause_gateways_and_kill_head", self._pause_gateways_and_kill_head),
             ("kill_all_gateways", partial(stop_processes, self.cluster.gateways)),
-            ("pause_all_nodes", self._pause_all_nodes),
+            (
+                "pause_nodes",
+                partial(self.pause_processes, self.cluster.nodes, GATEWAY_HOLD_TIMEOUT_S + 2),
+            ),
             ("flap_links", self.flap_links),
             ("cut_head_from_gateways", partial(self.isolate_head, self.cluster.gateways)),
             ("cut_head_from_nodes", partial(self.isolate_head, self.cluster.nodes)),
@@ -84,13 +89,9 @@ class GatewayScenario(Scenario):
     async def _pause_gateway(self, index: int) -> None:
         """The gateway then forwards appends that its clients have sent elsewhere or abandoned."""
         await self._wait_until_registered()
-        gateway = self.cluster.gateways[index]
-        gateway.send_signal(signal.SIGSTOP)
-        try:
+        with suspend_processes([self.cluster.gateways[index]]):
             await self._wait_for_takeover()
             await self.injector.sleep_up_to(4)
-        finally:
-            gateway.send_signal(signal.SIGCONT)
 
     async def _cut_gateway(self, index: int) -> None:
         """Its clients still reach it, and its connections to the nodes deliver late."""
@@ -109,13 +110,6 @@ class GatewayScenario(Scenario):
     async def _pause_gateways_and_kill_head(self) -> None:
         pauses = (self.injector.pause_process(gateway, 3) for gateway in self.cluster.gateways)
         await asyncio.gather(*pauses, stop_processes([self.injector.choose_head()]))
-
-    async def _pause_all_nodes(self) -> None:
-        """This exceeds the 5 s after which a gateway fails the appends that it holds."""
-        for signal_number, delay_s in ((signal.SIGSTOP, 7), (signal.SIGCONT, 0)):
-            for node in self.cluster.nodes:
-                node.send_signal(signal_number)
-            await asyncio.sleep(delay_s)
 
     async def _use_excluded_topic(self) -> None:
         """The credential covers the topic, and the gateways' certificate does not."""

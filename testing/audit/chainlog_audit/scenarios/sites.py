@@ -1,14 +1,13 @@
 """Three sites that fail in turn, each with three controllers and two nodes."""
 
 import asyncio
-import signal
 import time
 from functools import partial
 
 from ..faults import RECOVERY_TIMEOUT_S
 from ..local_cluster import Topology
 from ..network import Host
-from ..processes import ServerProcess, stop_processes
+from ..processes import ServerProcess, stop_processes, suspend_processes
 from ..session import JsonObject
 from ..workload import Client
 from .base import Faults, Scenario
@@ -86,13 +85,8 @@ class SiteScenario(Scenario):
 
     async def _pause_site(self, site: str) -> None:
         await self._wait_for_controllers()
-        for process in self._list_processes(site):
-            process.send_signal(signal.SIGSTOP)
-        try:
+        with suspend_processes(self._list_processes(site)):
             await self._wait_for_resumption()
-        finally:
-            for process in self._list_processes(site):
-                process.send_signal(signal.SIGCONT)
 
     async def _wipe_site(self, site: str) -> None:
         await self._kill_site(site)
