@@ -29,14 +29,51 @@ Every scenario runs the checks of P1 to P8. The clients are raw native ones, HTT
 | sites.md | The loss of a site loses nothing and needs no operator; no epoch commits in one site; replicas return | `sites`: `check_sites`; appends within 30 s of an outage; a member in each site within 60 s |
 | archive.md | No trim before the upload; trimmed offsets and ids are served; archivers and the store may fail; it is readable without a cluster | `archive`: the history records no trim, so every unserved offset is a violation; `archive verify`; `read --archive` |
 | restore.md | Archived entries keep their offsets; no offset is assigned again; a retry gets its offset, or one after the gap | `archive`: `check_restore`, through the cluster and from the resumed archive |
+| membership.md | After an accepted loss no offset is assigned again, and the gap survives restarts, copies and a trim | `loss`: `check_restore`, also with librdkafka; `log compare` |
 | kafka.md, cli.md | A trim is exact in every interface from each member's next poll | `trims`: `check_exact_trims` |
 | kafka.md | A fetch that was read ahead equals the log, also after a failover or trim; `chainlog-request` names the request | All with Kafka: consumers with fetches of 8 KiB and pauses of up to 2 s |
-| kafka.md | Groups lose no record, and committed offsets are current | `testing/kafka-history`, with librdkafka too |
+| kafka.md | Groups lose no record, and committed offsets are current | `testing/kafka-history`, with librdkafka too; `--gateways 2` puts them behind gateways |
 | P9 | Only replaced entries and expired tombstones are removed; a reader of a value gets its tombstone | `compaction`: `check_keyed_scans`, over HTTP and Kafka |
 | java-client.md | A disk queue appends each event once and in order, and has synced it when `enqueueEvent` returns | All: kills and backups. `queue`: eight threads, and `check_syncs` on a trace of the system calls |
 | java-client.md | A checkpoint returns its last save, and a stale save is refused | All: `check_checkpoints` |
 | quotas.md, placement.md, devices.md, controllers.md | Quotas, moves, the Python outbox, adoptions, `archive expire`, `--until` and drills | Only the earlier rounds |
-| Others | Latency targets, a server's power loss, wrong clocks, full disks, accepted losses, damaged archive objects, `compact,delete`, revocations | **Not checked independently.** The simulator, the system tests and the benchmark cover them. |
+| Others | Latency targets, a server's power loss, wrong clocks, full disks, lost ranges inside a log or a snapshot, ids from before an archive, damaged archive objects, `compact,delete`, revocations | **Not checked independently.** The simulator, the system tests and the benchmark cover them. |
+
+## Method
+
+Each scenario has its own network namespace, with a host for each server or site. Disks are synced, and no fault drops unsynced writes.
+The clients append 300 to 1,000 small entries a second, and 2,000 more in the two scenarios for devices. That is far below the product's rates, because the recorder is one Python thread.
+Servers have the default `failure-timeout`, no warm-up and no optimizing compiler, which took most of the processors after each restart.
+
+A scenario passes only if it has evidence of its mechanisms, such as removed tombstones or retries on both sides of a gap, and if the checks report each violation that is then planted in copies of its history.
+There are 24 kinds, of which 14 to 19 fit a scenario. No metric shows a node's seal rounds, so `devices` only meets their conditions.
+
+## Results
+
+RESULTS
+
+## Findings before the last run
+
+| Observation | Explanation |
+| --- | --- |
+| After a site was wiped, one chain stayed in two sites for 71 s, and a move for balance went from one node to another of the same site meanwhile (74b13ed6). | A defect, which the first round had seen once. A standby that was dropped in the outage was avoided for 60 s and blocked its site. With 71605bf8 the same seed passed: chains were spread after 0.4 to 24 s. |
+| Chains were not whole 45 s after three nodes were killed. | Two scenarios shared five processors, of which the host stole half. The nodes took 27 to 33 s to start, and the controllers held four elections. A scenario now gets four processors; its limit and seed are unchanged. |
+| Nothing was trimmed for 120 s in `archive`. | The scenario was wrong: an outage suspends an age limit, as documented. It has a size limit now, with the same wait. |
+| A planted violation was not reported in `trims`. | It was planted in another log than the one checked. |
+
+Wrong guess: I expected that a Kafka fetch that was read ahead, and is kept for 5 s, would serve entries below a later trim. No such read occurred in 39 trims.
+The kernel of this machine has neither `netem` nor `ss -K`, so packets are lost by short cuts of a link, and no single connection is reset.
+
+## Second reading of changed tests
+
+| Test or invariant | Verdict |
+| --- | --- |
+| `QuotaScenarioTest.keepsTheRateAcrossFailovers` | Its limit had been raised from 115% to about 127% after it failed. The limit is restored, and the cause fixed: the credit came from two nodes' wall clocks. |
+| `ReferenceLog.recordRestore` | RECORD_RESTORE |
+| `LoadBalanceTest.spreadsHeadsOfLostNodeOverManySuccessors` | Weaker by design: with copysets, a survivor among 30 nodes gains four heads instead of two. The former limits hold on 10 nodes. |
+| `StarvedNodeTest` | Two tests follow a rule that was reversed on purpose: stolen time now shortens a chain only after a lasting wait. They assert both bounds. |
+| The benchmark's `SlowLinkHandler` | Not weaker. It delays the same bytes, and only stops announcing reads that it still holds back. |
+| All other changes from 9c538249 to REVIEWED | They add assertions, remove the exemptions of fixed bugs, or follow renamed and removed code. |
 
 ## The first two rounds
 
