@@ -15,7 +15,7 @@ Every scenario runs the checks of P1 to P8. The clients are raw native ones, HTT
 | Source | Promise | Scenario and check |
 | --- | --- | --- |
 | Requirements, P1 | An acknowledged append keeps one offset while a member survives | All: `check_acknowledged_entries`; for library and Kafka events, `check_events_are_stored_once` |
-| P2 | A request occupies at most one offset; a retry gets it, or `REQUEST_ID_REUSED` or `REQUEST_EXPIRED` only where that is true | All: `check_deduplication`, with retries of any age, shuffled ids and conflicting payloads |
+| P2 | A request occupies at most one offset; a retry gets it, or `REQUEST_ID_REUSED` or `REQUEST_EXPIRED` only where that is true | All: `check_deduplication`, with retries of any age, shuffled ids and conflicting payloads. `client-ids`: after evictions from the cache |
 | P3 | No gaps, all readers agree, and a subscription neither skips nor repeats | All: `check_readers_agree`, `check_kafka_reads` |
 | P4 | Reads and queries are current and committed | All: `check_reads_are_current`, also on paused and cut-off nodes |
 | P5 | No false acknowledgement; a refused append is never stored | All: `check_false_outcomes`. Outages in `processes`, `network`, `gateways` and `sites` |

@@ -2,6 +2,7 @@
 
 from .archive import ArchiveScenario
 from .base import Scenario
+from .client_ids import ClientIdScenario
 from .compaction import CompactionScenario
 from .devices import DeviceScenario, ForwardedDeviceScenario
 from .gateways import GatewayScenario
@@ -19,6 +20,7 @@ SCENARIOS: dict[str, type[Scenario]] = {
     "archive": ArchiveScenario,
     "upgrade": UpgradeScenario,
     "gateways": GatewayScenario,
+    "client-ids": ClientIdScenario,
     "network": NetworkScenario,
     "trims": TrimScenario,
     "compaction": CompactionScenario,
