@@ -19,11 +19,15 @@ abstract class SiteFixture {
     sites.chars().forEach(letter -> addNode(Character.toString(letter)));
     cluster.runFor(300);
     cluster.createTopic(logCount);
-    cluster.logBytes = LOG_BYTES;
     cluster.endOffset = 1000;
-    cluster.nodes.forEach(
-        node -> node.replicas.values().forEach(replica -> replica.storedBytes = LOG_BYTES));
+    setLogBytes(LOG_BYTES);
     cluster.runFor(2000);
+  }
+
+  void setLogBytes(long byteCount) {
+    cluster.logBytes = byteCount;
+    cluster.nodes.forEach(
+        node -> node.replicas.values().forEach(replica -> replica.storedBytes = byteCount));
   }
 
   ModelNode addNode(String site) {

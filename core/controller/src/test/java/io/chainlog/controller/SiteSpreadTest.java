@@ -35,6 +35,20 @@ class SiteSpreadTest extends SiteFixture {
   }
 
   @Test
+  void movesShortLogToAnotherNodeIfItsHolderStaysDown() {
+    ModelNode holder = startWithStandbyInSiteA();
+    setLogBytes(1 << 20);
+    addNode("c");
+    addNode("c");
+    cluster.runFor(1000);
+
+    holder.killProcess();
+    waitUntilSites(1000, "aab");
+
+    waitUntilSites(45_000, "abc");
+  }
+
+  @Test
   void spreadsChainWhileAMemberOfAnotherLogKeepsFailing() {
     startSites("aabaab", 2);
     addNode("c");

@@ -147,6 +147,11 @@ public final class Balancer {
    * most of the log or may return with it, no other node starts a copy.
    */
   private static Stream<ReplicaView> listMoveTargets(ChainView view, Placement placement) {
+    // A short copy is worth only the wait for a restart.
+    long holderWaitMs =
+        view.getLogBytes() <= ChainView.SHORT_COPY_BYTES
+            ? Timeouts.BALANCE_MS
+            : Timeouts.MAX_HOLDER_WAIT_MS;
     List<ReplicaView> returning =
         view.replicas().values().stream()
             .filter(holder -> view.wouldAddSite(holder) && holder.canReturn())
@@ -155,7 +160,7 @@ public final class Balancer {
             .filter(
                 holder ->
                     holder.isAwaitedWithSite()
-                        || holder.node().timeSinceLastPollMs() < Timeouts.MAX_HOLDER_WAIT_MS)
+                        || holder.node().timeSinceLastPollMs() < holderWaitMs)
             .toList();
     if (!returning.isEmpty()) {
       return returning.stream();
