@@ -82,10 +82,12 @@ In it, one log copied all of its 12 MB to a spare instead of waiting for its slo
 
 In one run of the [independent checks](independent-checks.md), a chain kept two members in one site for 60 s after all sites had returned. Its logs were lost.
 `SiteSpreadCheck` now requires every site within 45 s after a simulated run. It passed in 1,200 random seeds, which have few spare nodes and one site fault at most.
-With eight nodes and four outages in turn (`SiteSpreadScenarioTest`), 3 of 40 seeds failed. Reading the planners gave two more causes, and `SiteSpreadTest` has a test for each of the three:
+With eight nodes and four outages in turn (`SiteSpreadScenarioTest`), 3 of 40 seeds failed. Reading the planners and more seeds gave four more causes, which `SiteSpreadTest` covers:
 
 | Cause | Fix |
 | --- | --- |
-| A standby that was dropped during its site's outage counted as a stalled learner, and was avoided for 60 s. As a holder in the missing site, it also kept every other node from copying. This is the cause in the three seeds, and fits the 60 s. | An interruption of a node's polls ends its avoidance, as a restart does. A standby that a move suspends is not avoided. |
+| A standby that was dropped during its site's outage counted as a stalled learner, and was avoided for 60 s. As a holder in the missing site, it also kept every other node from copying. This is the cause in the three seeds, and fits the 60 s. | An interruption of a node's polls ends its avoidance, as a restart does. |
+| A standby that kept up was avoided too, when a move suspended it or it was released as a spare. With the next row, this failed the check in 13 of 20,400 further seeds. | Only a learner that has stalled is avoided. |
+| A log of a few kilobytes waited 5 minutes for a destroyed holder. | A log below 16 MiB waits for none. |
 | A holder that runs but keeps stalling was awaited without a limit. | It is awaited for 5 minutes, and not at all for a log below 256 MiB. |
 | A failure in any log delayed all moves by 10 s, so frequent failures stopped them. | That delay no longer applies to moves out of a shared site, host or rack. |

@@ -85,6 +85,36 @@ class SiteSpreadTest extends SiteFixture {
     waitUntilSites(15_000, "abc");
   }
 
+  @Test
+  void movesBackToStandbyThatWasReleasedWhileItKeptUp() {
+    ModelNode holder = startWithStandbyInSiteA();
+    holder.killProcess();
+    waitUntilSites(3000, "aab");
+    holder.startProcess();
+    cluster.runFor(5000);
+    assertThat(cluster.getLog().otherReplicas().getFirst().state()).hasToString("LEARNER");
+
+    // The standby is released as soon as its disk is full, without having stalled.
+    holder.diskFull = true;
+    cluster.runFor(300);
+    holder.diskFull = false;
+
+    waitUntilSites(15_000, "abc");
+  }
+
+  @Test
+  void waitsForNoAbsentHolderOfATinyLog() {
+    startWithStandbyInSiteA();
+    cluster.logBytes = 1000;
+    cluster.nodes.forEach(node -> node.replicas.values().forEach(replica -> replica.storedBytes = 1000));
+    findMember("c").killProcess();
+    waitUntilSites(1000, "aab");
+
+    addNode("c");
+
+    waitUntilSites(15_000, "abc");
+  }
+
   /** Returns the only node of site c. */
   private ModelNode startWithStandbyInSiteA() {
     startSites("abcaa", 1);

@@ -144,7 +144,7 @@ public final class Balancer {
 
   /**
    * Returns the nodes to which a replica may move. While a holder in a site without a member has
-   * most of the log or may return with it, no other node starts a copy.
+   * most of the log or may return with it, no other node starts a copy, unless the log is tiny.
    */
   private static Stream<ReplicaView> listMoveTargets(ChainView view, Placement placement) {
     // A short copy is worth only the wait for a restart.
@@ -157,6 +157,7 @@ public final class Balancer {
             .filter(holder -> view.wouldAddSite(holder) && holder.canReturn())
             .filter(holder -> holder.node().poll() == null || view.isShortCopy(holder))
             .filter(holder -> !isUnfitForTooLong(view, holder))
+            .filter(_ -> view.getLogBytes() > ChainView.MIN_SAVED_BYTES)
             .filter(
                 holder ->
                     holder.isAwaitedWithSite()

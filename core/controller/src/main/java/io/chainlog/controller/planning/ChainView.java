@@ -53,7 +53,7 @@ public record ChainView(
     SortedMap<String, ReplicaView> replicas) {
 
   /** A smaller difference between two replicas does not pay for an epoch. */
-  private static final long MIN_SAVED_BYTES = 16L << 20;
+  static final long MIN_SAVED_BYTES = 16L << 20;
 
   /** A copy of this size takes a few seconds. */
   static final long SHORT_COPY_BYTES = 256L << 20;

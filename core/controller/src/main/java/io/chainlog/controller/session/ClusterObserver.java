@@ -92,8 +92,15 @@ public final class ClusterObserver {
         .recordChange(
             change,
             state.getTopicOfLog(change.log()).value().chainLength(),
+            learner -> hasStalled(viewChain(logId, nowMs), learner),
             nodeId -> healthIndex.getHealth(nodeId, false).starved(),
             nowMs);
+  }
+
+  /** A standby that is released or suspended while it keeps up has not. */
+  private static boolean hasStalled(ChainView view, NodeIdentity learner) {
+    ReplicaView replica = view.replicas().get(learner.nodeId());
+    return replica == null || view.isStalledLearner(replica) || replica.isCopyStalled();
   }
 
   private static List<NodeIdentity> listDemotedMembers(LogRecord previous, LogRecord next) {

@@ -38,19 +38,16 @@ final class LogTimers {
   }
 
   void recordChange(
-      Change.PutLog change, int chainLength, Predicate<String> isStarved, long nowMs) {
+      Change.PutLog change, int chainLength, Predicate<NodeIdentity> hasStalled, Predicate<String> isStarved, long nowMs) {
     if (log.chain().members().size() >= chainLength) {
       fullLengthTimeMs = nowMs;
     }
     ChainConfiguration next = change.log().chain();
     avoidanceEndTimesMs.values().removeIf(endMs -> endMs <= nowMs);
-    // A move suspends the standby, which has not stalled.
-    boolean startsMove = log.move() == null && change.log().move() != null;
     for (NodeIdentity learner : log.chain().learners()) {
       if (next.epoch() == log.chain().epoch()
-          && !startsMove
           && !next.learners().contains(learner)
-          && measureLearnerMs(learner, nowMs) >= Timeouts.LEARNER_MS) {
+          && measureLearnerMs(learner, nowMs) >= Timeouts.LEARNER_MS && hasStalled.test(learner)) {
         avoidanceEndTimesMs.put(learner, nowMs + Timeouts.AVOIDANCE_MS);
       }
     }
