@@ -192,3 +192,26 @@ A suspicion now marks only the logs that its suspect holds, and a decision compu
 
 On 16 cores of a quiet machine, in one run of `d4454cca`, a report led to its epoch after 111 ms at the median and 176 at most, and the last came 151 ms after the loss. The five controllers took 0.98 to 1.14 cores before
 the standbys and 1.24 to 1.36 with them. **Both targets are missed.**
+
+## Planning less for each poll
+
+On separate machines the leader used 0.8 cores for 64 logs, and 1.7 for 1,024 logs amid 20 epochs a second. Real polls carry suspicions and backlogs whose figures change each time, and each change planned the reporter's logs again.
+Those now count only when their verdict changes. The polls of a backlog share one decision, a whole chain skips the choice of a head, a short chain no longer ranks all nodes at each tick, and the codec makes no slices.
+The benchmark's polls have no such figures, so it shows only the last three changes, together with the [ring](copysets.md).
+
+`ControllerScaleBenchmark` with 150 nodes and 1,024 logs, on 16 cores of a quiet AMD EPYC machine, beside a second copy on the other 16. Three alternating runs:
+
+| | `5cd4d0b2` | With the changes |
+| --- | --- | --- |
+| Cores of all five, before the standbys | 0.93; 0.96; 0.85 | 0.98; 0.96; 0.79 |
+| The same, while standbys are assigned | 1.17; 1.27; 1.15 | 1.25; 1.14; 1.10 |
+| 4 nodes lost at about 25 s: last epoch after the loss, ms | 662; 682; 547 | 125; 100; 115 |
+| Report to epoch, median / most | 91 / 486; 102 / 508; 95 / 370 | 116 / 169; 72 / 127; 66 / 116 |
+| 4 nodes lost at about 50 s: last epoch after the loss | 144; 129; 133 | 124; 496; 99 |
+| Report to epoch, median / most | 59 / 114; 86 / 166; 62 / 115 | 95 / 152; 93 / 234; 77 / 132 |
+
+**The steady cost is unchanged, and the target of 1 core is still missed.** Only the tail of the early loss has fallen; the late loss is no faster. The 496 ms were not diagnosed.
+I had expected the faster planning to show. A profile before the changes had 33% of the leader's Java samples in planning, 29% in decoding and 20% in recording polls, but the five processes
+also spend time in the kernel, in Raft and in the compiler, which that profile does not count. The synthetic nodes notice a loss only at their next poll, up to 100 ms later, which is part of the time after the loss.
+
+Not tried: the optimizing compiler for the poll path alone, polls that send only the offsets of an unchanged report, and sweeping settled logs less often than once a second.

@@ -106,7 +106,8 @@ class SiteSpreadTest extends SiteFixture {
   void waitsForNoAbsentHolderOfATinyLog() {
     startWithStandbyInSiteA();
     cluster.logBytes = 1000;
-    cluster.nodes.forEach(node -> node.replicas.values().forEach(replica -> replica.storedBytes = 1000));
+    cluster.nodes.forEach(
+        node -> node.replicas.values().forEach(replica -> replica.storedBytes = 1000));
     findMember("c").killProcess();
     waitUntilSites(1000, "aab");
 

@@ -38,7 +38,11 @@ final class LogTimers {
   }
 
   void recordChange(
-      Change.PutLog change, int chainLength, Predicate<NodeIdentity> hasStalled, Predicate<String> isStarved, long nowMs) {
+      Change.PutLog change,
+      int chainLength,
+      Predicate<NodeIdentity> hasStalled,
+      Predicate<String> isStarved,
+      long nowMs) {
     if (log.chain().members().size() >= chainLength) {
       fullLengthTimeMs = nowMs;
     }
@@ -47,7 +51,8 @@ final class LogTimers {
     for (NodeIdentity learner : log.chain().learners()) {
       if (next.epoch() == log.chain().epoch()
           && !next.learners().contains(learner)
-          && measureLearnerMs(learner, nowMs) >= Timeouts.LEARNER_MS && hasStalled.test(learner)) {
+          && measureLearnerMs(learner, nowMs) >= Timeouts.LEARNER_MS
+          && hasStalled.test(learner)) {
         avoidanceEndTimesMs.put(learner, nowMs + Timeouts.AVOIDANCE_MS);
       }
     }
