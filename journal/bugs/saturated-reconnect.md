@@ -40,5 +40,8 @@
   a half and 0.88 s with a doubling, which it now has below 500 ms. Those are single simulated runs.
 - **Profile:** At `00dff824`, with a profiler on a loaded machine, the backlog of 20,000 had grown to 28,000 after 16 s. Almost nothing was acknowledged for 4 s after the outage, while the one core served the handshakes.
   The JIT compilers then took a quarter of it, about the spare capacity. Nothing was changed for this.
+- **Fourth fix:** That test passed by a narrow margin, and an unrelated change gave it 3.1 s. The busiest device needs 210 appends in flight at the standing delay of 0.8 s, and had 16 until the delay fell below 500 ms.
+  A window now also grows below 1 s once the delay has halved. The worst wait from 10 to 12 s after the outage fell from 4.2, 6.0 and 3.9 s to 1.1, 1.7 and 1.1 in three seeds, and from 12 to 14 s it is 0.73 to 0.80.
+  A least window of 32 or 64 appends left waits of 4.5 to 5.9 s.
 - **Open:** The drain takes longer than its target of about 10 s, and at 11,200/s it did not end within 16 s. In one of nine runs, two heads handed over after the reconnect as not reached by their clients.
   The balancer caused up to three epochs in a run, also during the backlog. `300-processes.json` removed members during its warm-up in its one run, and was not repeated.

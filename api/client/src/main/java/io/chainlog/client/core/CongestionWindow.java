@@ -34,6 +34,9 @@ final class CongestionWindow {
   /** Above a failover's delay, and far below the silence timeout. */
   private static final long OVERLOAD_DELAY_NANOS = 500_000_000;
 
+  /** The most queueing that a stream accepts while a longer queue drains. */
+  private static final long MAX_DRAIN_DELAY_NANOS = 2 * OVERLOAD_DELAY_NANOS;
+
   private static final long MIN_TARGET_DELAY_NANOS = 50_000_000;
 
   /**
@@ -54,6 +57,9 @@ final class CongestionWindow {
   private long peakBytes;
 
   private int peakCount;
+
+  /** The longest queueing since it last was below {@link #OVERLOAD_DELAY_NANOS}. */
+  private long peakQueueingNanos;
 
   /** Whether the window has not yet regained its initial size after a refusal. */
   private boolean isProbing;
@@ -148,7 +154,11 @@ final class CongestionWindow {
   }
 
   private void adjustLimitCount(long queueingNanos) {
-    if (queueingNanos > OVERLOAD_DELAY_NANOS) {
+    peakQueueingNanos =
+        queueingNanos > OVERLOAD_DELAY_NANOS ? Math.max(peakQueueingNanos, queueingNanos) : 0;
+    // A queue that has halved is draining, and a heavy sender's large writes drain it most cheaply.
+    if (queueingNanos
+        > Math.max(OVERLOAD_DELAY_NANOS, Math.min(peakQueueingNanos / 2, MAX_DRAIN_DELAY_NANOS))) {
       double usedCount = Math.min(limitCount, Math.max(peakCount, STALL_APPEND_COUNT));
       limitCount = Math.max(MIN_APPEND_COUNT, usedCount - 0.5);
     } else {
