@@ -15,6 +15,9 @@ I took the mechanisms from the code and the gateways' counters, and then reprodu
 | Stuck logs filled a gateway's memory, and it refused appends to all logs. | A log with an append older than 1 s leaves a quarter to the others. | Refused; forwarded |
 | Each refused append retried five times a second. | `RetryBudget`, for each connection | 57,629 attempts of 1,000 streams in 10 s; at most 1,150 |
 
+The next run on separate machines held 1,000,000 appends/s through all faults, with at most 85,000 resends in a second and about 200 takeovers a second at peak.
+The nodes' lookups and the placement had changed too, so it does not show what these changes gain alone.
+
 ## Rejected
 
 - **Stop reading a device's socket.** Its appends to healthy logs are behind the others on that socket.

@@ -24,6 +24,9 @@ Cells are the gateway's segments for each append from `ss -ti`, as data + bare A
 The devices' side stayed at 0.9 to 1.0 + 0.3. I had expected the ACKs to vanish with the spacing alone. But the kernel keeps its ACK delay below the socket's least retransmission timeout, which was 12 ms on peer ports.
 Links with appends now have 50 ms, so a lost packet costs them that long. Idle probes fell from about 500 to 125 a second at this size, by arithmetic.
 
+On separate machines, one run of `5fd5f5d8` had 88 gateways at 11,400 appends/s each, and 88 nodes. A gateway sent 1.54 packets for each append and received 1.59, with 0.30 writes to links and a mean wait of 9.7 ms.
+The full size before these changes had 2.09 and 2.30 at 5,600 appends/s. The devices of the later run were 2.5 times as busy, which explains a part of that.
+
 ## Options
 
 | Option | Verdict |
