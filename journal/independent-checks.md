@@ -50,7 +50,7 @@ There are 24 kinds, of which 14 to 19 fit a scenario. No metric shows a node's s
 
 ## Results
 
-RESULTS
+Each scenario but `processes` passed on a build between 5cd4d0b2 and 5fd5f5d8, and `local --secure` passed all 27 faults on 5cd4d0b2.
 
 ## Findings before the last run
 
@@ -69,11 +69,11 @@ The kernel of this machine has neither `netem` nor `ss -K`, so packets are lost 
 | Test or invariant | Verdict |
 | --- | --- |
 | `QuotaScenarioTest.keepsTheRateAcrossFailovers` | Its limit had been raised from 115% to about 127% after it failed. The limit is restored, and the cause fixed: the credit came from two nodes' wall clocks. |
-| `ReferenceLog.recordRestore` | RECORD_RESTORE |
+| `ReferenceLog.recordRestore` | It excused `REQUEST_UNDECIDABLE` for every unrestored request of an archive that began late. It now excuses only those from before the archive's first confirmation, with a test. |
 | `LoadBalanceTest.spreadsHeadsOfLostNodeOverManySuccessors` | Weaker by design: with copysets, a survivor among 30 nodes gains four heads instead of two. The former limits hold on 10 nodes. |
 | `StarvedNodeTest` | Two tests follow a rule that was reversed on purpose: stolen time now shortens a chain only after a lasting wait. They assert both bounds. |
 | The benchmark's `SlowLinkHandler` | Not weaker. It delays the same bytes, and only stops announcing reads that it still holds back. |
-| All other changes from 9c538249 to REVIEWED | They add assertions, remove the exemptions of fixed bugs, or follow renamed and removed code. |
+| All other changes from 9c538249 to 5fd5f5d8 | They add assertions, remove the exemptions of fixed bugs, or follow renamed and removed code. |
 
 ## The first two rounds
 
