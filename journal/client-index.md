@@ -80,6 +80,7 @@ Merging a resend into the running lookup was rejected: its id may have been appe
 
 **The filter does not cover the steady state.** It helps only for an id that is new to a log, on a replica that began empty in this process. Once each of 500,000 ids has used each log, a node has
 12 million rows and caches under one million, so the second row's cost returns. A table of all highest ids would need about 200 MB, and was not built.
+With shuffled ids, so that most appends need a lookup, one run through a gateway offered 45,000/s to three nodes on six loaded cores. They acknowledged 17,000/s, with no resend, and finished every append.
 
 ## Why the index does not shrink under retention
 

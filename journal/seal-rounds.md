@@ -37,6 +37,7 @@ In the simulator, with hops of 4 to 8 ms, a log seals 15 to 50 batches in 300 ms
 
 On 88 nodes at 400,000 appends/s to 1,024 logs, with rounds, shared connections and copysets together (586ac85f, one run): 144,000 `Commit` messages a second, which is 5.5 entries a batch.
 The median node sent 11,900 packets a second and the busiest 24,800. The mean wait for the seal was 7.9 ms, and from there to the commit 34 ms. No run has the same load without rounds.
+That run collapsed at 700,000/s, partly through [the client index](client-index.md#500000-client-ids-on-each-log); the next one, at 5fd5f5d8, held 1,000,000/s.
 
 On one machine their gain is **not shown**. In one pair of runs for each workload, the host took 148 to 636 s of processor time from five of the six runs.
 The one quiet run of `average.json` had 73.8 µs, a p50 of 8.6 ms and a p99 of 37 ms, with a generator that was 17 ms late.
@@ -45,6 +46,12 @@ The one quiet run of `average.json` had 73.8 µs, a p50 of 8.6 ms and a p99 of 3
 
 In a profile of 512 logs on three nodes, `NodeCore.handleTick` took 19% of the core thread, and `RangeCopier` 5 points of it. The copies, imports and trims of a complete replica now check
 every 500 ms (`RepairSchedule`), and a node with over 63 replicas ticks them in up to 12 slices. Neither was measured alone.
+
+## Periodic messages
+
+A busy log still repeats `Progress` at each tick and sends heartbeats every 100 ms. On 88 nodes those were 88,000 and up to 91,000 of about 850,000 messages a second; with `many-logs.json` I compute a quarter.
+Skipping both after a recent batch was tried and **not kept**. It moved an idle follower's keepalive `Follow` into the window of `ManyLogsScenarioTest.sendsOnlyProbesForIdleLogs`, which shows that idle members do send one every 38 s.
+With that keepalive limited to learners, `SlowLinkScenarioTest.sendsBatchOnceAlthoughItsFollowerRepeatsTheRequest`, one seed of `ArchiveScenarioTest.continuesAfterTheLossOfAnArchivedEnd` and its own new test failed. None of these was traced.
 
 ## What stands in the way
 
