@@ -24,3 +24,31 @@ The same kind of machines had carried 750,000/s on 64 logs, so I had expected a 
 3. Appends for its logs filled the gateways, which then refused all logs. A client's window and backoff belonged to a stream, which is one id and one log. Here nearly every append is a new stream, so nothing limited the resends.
 
 Each resend of a stored append is another lookup and a read, so by 44 s every node spent one to two cores on them.
+
+## What changed
+
+They landed together, so no gain at this size is known by itself. Each entry has its own local evidence.
+
+| Loop | Change |
+| --- | --- |
+| The first cause | The 19 heads did not come from swaps, as I had thought. A new topic skipped nodes that counted as starved at that instant, so 54 of 88 nodes got all logs. It now uses them all. |
+| A starved head stayed | It hands over after 3 s of backlog, and is blamed instead of its follower. See [the failure policy](failure-policy.md). |
+| Lookups | A filter in memory decides ids that are new to a log. A resend joins the running lookup, and requests to other holders have a budget. See [the client index](client-index.md). |
+| Resends | My reading in point 3 was incomplete. Every gateway took the slow head for its own broken link and handed over its devices, and each move resent a device's whole backlog. See [gateways](gateways.md). |
+
+## The second run held, `5fd5f5d8`
+
+On new machines, of which 134 lost over a core at times. All 85 million appends were acknowledged, and the history check passed.
+
+| Phase at 1,000,000/s | p50 / p99 | Worst append due within 1 s of the fault, by load machine: half; 90%; last |
+| --- | --- | --- |
+| No fault | 79 / 537 | 1,507; 1,589; 3,424 in 15 s |
+| A middle pauses | 79 / 342 | 639; 713; 954 |
+| A head freezes | 79 / 418 | 459; 504; 1,720 |
+| A tail crashes | 80 / 500 | 422; 471; 1,155 |
+| A gateway freezes | 77 / 336 | 745; 819; 1,335 |
+| A gateway crashes | 73 / 244 | 334; 410; 627 |
+| All devices reconnect | 77 / 406 | 700; 852; 1,597 |
+
+The last machines were two load machines that lost three to four of their six cores. The worst wait of all, 4.5 s, came 2 s after the crash: over 20 joiners started to copy on three neighbours of the ring,
+whose JVMs went from 1.5 to 3.6 cores with idle disks. The leader used 1.55 cores, and there were 871 epochs.
