@@ -55,6 +55,13 @@ Ten racks gave the same as no labels. The last node had its standbys within 16 s
 I had not expected the moves of heads. A lost node's surplus can only pass to neighbours, so it travelled along the ring, one handover at a time. A busy log now moves for the counts
 only if the target stays a quarter below the source.
 
+## A crash on separate machines
+
+At 1,000,000 appends/s on 88 nodes, 2 s after a crash, three neighbours started over 20 copies of 75 MB at once. Their processes went from 1.5 to 3.7 cores, and 35 logs waited up to 4.5 s.
+The tables above describe that rule, which gave all repairs of one chain to one node. A node with two running copies now passes further repairs to its successor, so 20 repairs have ten targets.
+Each repaired log may then add a link. Making repairs wait for their turn would have kept the links, but left chains short for the duration of several copies.
+This was run only in the planners' model, and what consumed that processor time was not traced. The four sources still serve all copies.
+
 ## Limits
 
 - `cluster rebalance` ranks moves by load alone, so a node that it fills has as many peers as before.

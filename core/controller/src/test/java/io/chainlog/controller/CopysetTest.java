@@ -44,16 +44,18 @@ class CopysetTest extends LoadFixture {
   }
 
   @Test
-  void closesTheRingAroundALostNode() {
+  void spreadsTheRepairsOfALostNodeOverTheNearestSuccessors() {
     startCluster(NODE_COUNT, new long[LOG_COUNT]);
 
     cluster.nodes.getFirst().killProcess();
     cluster.runFor(500);
     cluster.waitUntilWhole(8000);
 
-    // Besides the ring's links, there are those of the chains whose tail became the head.
-    assertThat(listLinks()).hasSizeLessThanOrEqualTo(NODE_COUNT + 2);
-    assertThat(cluster.nodes).allMatch(node -> node.replicas.size() <= 21);
+    // The ring is in the order of the ids, and 15 repairs at two a node need eight nodes.
+    assertThat(cluster.nodes).allMatch(node -> node.replicas.size() <= 17);
+    assertThat(
+            cluster.nodes.stream().filter(node -> node.replicas.size() > 15).map(node -> node.id))
+        .isSubsetOf("n1", "n10", "n11", "n12", "n13", "n14", "n15", "n16", "n17");
   }
 
   @Test

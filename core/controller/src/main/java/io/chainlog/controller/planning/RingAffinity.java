@@ -19,6 +19,9 @@ final class RingAffinity {
   /** A node with less, such as a spare or a new one, is filled first wherever it is. */
   private static final double MIN_COUNT_TO_MEAN_RATIO = 0.5;
 
+  /** More simultaneous copies delay a node's other logs, so further repairs go to the next node. */
+  private static final int MAX_COPY_COUNT = 2;
+
   private final Placement placement;
   private final NodeLoads loads;
   private final int nodeCount;
@@ -52,6 +55,9 @@ final class RingAffinity {
     }
     boolean isUnderused =
         loads.countReplicas(candidate.getId()) < MIN_COUNT_TO_MEAN_RATIO * meanReplicaCount;
+    if (!isUnderused && loads.countCopies(candidate.getId()) >= MAX_COPY_COUNT) {
+      return Integer.MAX_VALUE;
+    }
     return placement.getRing().measureDistance(tail, candidate)
         + (isUnderused ? 0 : placement.getNodes().size());
   }
