@@ -11,8 +11,8 @@ Six ranges of 3,400 seeds, from 89,304,000 to 90,131,399, ran on the commit "Fol
 
 ## The next 20,400 seeds
 
-Six further ranges, between 100,152,000 and 114,379,399, ran on the commit "Record the controllers' figures at 1,024 logs". One failed, and it is open.
+Six further ranges, between 100,152,000 and 114,379,399, ran on the commit "Record the controllers' figures at 1,024 logs". One failed.
 
 Seed 114210256 ends with "the chains are not whole", although status and every node's report show whole chains with equal ends. By its trace, the simulator's own view is stale.
 A rollback of the controllers lost a few trims while every node restarted, so table versions were issued again. `SimulatedCluster.recordTableUpdate` ignores versions up to the highest one that it has seen, and missed the new chains.
-It should start again at the first full table of such a leader. That is not built, so the seed's final checks of the replicas have not run.
+It now also takes an update that has a new epoch. With that change on the same commit, the seed passes all its checks.

@@ -365,7 +365,8 @@ public final class SimulatedCluster {
 
   void recordTableUpdate(TableUpdate update) {
     checker.recordTableUpdate(update);
-    if (update.version() <= tableVersion) {
+    // Controllers that were rolled back issue versions again, but never an epoch.
+    if (update.version() <= tableVersion && update.chains().stream().noneMatch(this::hasNewEpoch)) {
       return;
     }
     tableVersion = update.version();
@@ -381,6 +382,11 @@ public final class SimulatedCluster {
         epochListeners.forEach(listener -> listener.accept(chain));
       }
     }
+  }
+
+  private boolean hasNewEpoch(ChainConfiguration chain) {
+    ChainConfiguration previous = chains.get(chain.logId());
+    return previous != null && previous.epoch() < chain.epoch();
   }
 
   private boolean isFullyReplicatedMember(ChainConfiguration chain, ChainMember member) {
