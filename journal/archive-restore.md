@@ -33,7 +33,7 @@ They could have no archive, so a restore omitted them, and with them the state o
 The snapshot log can be ahead of the restored log, after a crash or with `--until`. Its entries would then appear without their request ids, so the restore ends it at the last snapshot within the log.
 Both logs get a gap, which hides the later pages from the next history. The cost: one compaction for each upload interval, and an archive that holds every snapshot until it expires.
 The first scenario waited for compactions during unending faults of the store, with compactors that covered as few as two keys. Two of ten seeds did not reach offset 400 in 60 s.
-It now waits after the faults have ended, with memory for all keys.
+It now waits after the faults have ended. Two cases have memory for all keys, and one has those compactors and a lower offset.
 
 ## Wrong guesses
 

@@ -28,6 +28,21 @@ A new process used 16 CPU s for 0.1 GB, so short runs mostly measure its warm-up
 Random bytes, which only the first change affects, went from 185 to 201 MB/s. JSON went from 293 to 382 with both; they were not measured separately for it.
 The earlier archiver always ran first on each backlog, which may favour the later one. I expected more for random bytes. Their upload stage is probably the longer one, but it was not profiled.
 
+## The read-back is not the limit
+
+A profile of 0.8 GB of random bytes, on 3 loaded cores, sampled the upload threads about equally in building an object (475), its PUT (417) and its read-back (502).
+The process used 48 CPU s: 23 in those threads, 15 in the compilers and 5 in the client. Each byte is hashed three times (section, signature, read-back) and allocated six times.
+I concluded that the busiest log's PUT and read-back, which run in turn, set the rate, and expected 1.5 times as much from concurrent ranges.
+
+| `measure-archive random --events 3000000`, only the S3 backlog; 32 quiet cores, MinIO on tmpfs; alternating | MB/s | CPU s/GB | MiB |
+| --- | --- | --- | --- |
+| `138a817a` | 197; 222; 217 | 26.2 to 26.4 | 943 to 987 |
+| The ranges of each read-back on the four overlap threads | 224; 227; 223 | 24.6 to 25.9 | 930 to 981 |
+
+That is 3%, so the change was not kept. The archiver uses under 6 of 32 cores, so it mostly waits, but not for the read-back. **400 MB/s is still missed**, and the wait is not located.
+The candidates are the nodes' pacing of reads from disk, the busiest log's turn among 12 workers, and the start of a new process within a run of 14 s. The next step is a timeline of that log's jobs.
+The replay and the append latency beside an archiver were neither changed nor measured again.
+
 ## A failure that the runs found
 
 Two of three new archivers reported `Error writing request body to server` for some logs. MinIO closes the connection of a refused conditional write, and each log's test of `If-None-Match` left one in the pool.

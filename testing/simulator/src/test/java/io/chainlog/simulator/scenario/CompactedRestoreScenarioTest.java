@@ -57,13 +57,16 @@ final class CompactedRestoreScenarioTest extends ArchivedScenario {
     archive.expectCompactedTopic();
     archive.startArchiving(operator);
     waitUntil("the archive is complete", archive::isComplete);
-    workload = new CompactionWorkload(cluster, operator, CONFIG, "", KEY_BYTES);
+  }
+
+  private void runWorkload(long minKeyBytes, long minTrimOffset) {
+    workload = new CompactionWorkload(cluster, operator, CONFIG, "", minKeyBytes);
     log = workload.getLog();
     workload.startCompactors();
     workload.startLoad();
     runFor(3_000);
     archive.stopFaults();
-    waitUntil("compactions have passed offset 400", () -> log.getTrimOffset() > 400);
+    waitUntil("compactions have passed " + minTrimOffset, () -> log.getTrimOffset() > minTrimOffset);
     runFor(loop.getRandom().nextInt(2_000));
     archive.stopArchiving();
     runFor(loop.getRandom().nextInt(1_000));
@@ -71,13 +74,22 @@ final class CompactedRestoreScenarioTest extends ArchivedScenario {
     workload.close();
   }
 
-  @RepeatedTest(5)
+  @RepeatedTest(SEED_COUNT)
   void restoresTheLatestArchivedEntryOfEachKey() {
+    runWorkload(KEY_BYTES, 400);
     restoreAndCheck(Long.MAX_VALUE);
   }
 
-  @RepeatedTest(5)
+  /** A compaction then covers as few as two keys, and the next one follows at once. */
+  @RepeatedTest(SEED_COUNT)
+  void restoresBetweenPartialCompactions() {
+    runWorkload(100, 20);
+    restoreAndCheck(Long.MAX_VALUE);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void restoresTheKeysOfAnEarlierTime() {
+    runWorkload(KEY_BYTES, 400);
     restoreAndCheck(log.getEntry(loop.getRandom().nextInt(50, 400)).batch().getTimestampMs());
   }
 
