@@ -34,6 +34,8 @@ The snapshot log can be ahead of the restored log, after a crash or with `--unti
 Both logs get a gap, which hides the later pages from the next history. The cost: one compaction for each upload interval, and an archive that holds every snapshot until it expires.
 The first scenario waited for compactions during unending faults of the store, with compactors that covered as few as two keys. Two of ten seeds did not reach offset 400 in 60 s.
 It now waits after the faults have ended. Two cases have memory for all keys, and one has those compactors and a lower offset.
+Running ten seeds instead of five then found a defect: a history directory without entries and without an intact document blocked the restore, although a later history had replaced it.
+Killing an archiver between two pages of earlier ids leaves one too. Readers now ignore it. One seed ended before a damaged last object was replaced, which a restore must refuse, so the scenario waits for that.
 
 ## Wrong guesses
 

@@ -7,6 +7,7 @@ import io.chainlog.archive.format.EarlierIdPage;
 import io.chainlog.archive.format.ObjectName;
 import io.chainlog.archive.format.StoredHistory;
 import io.chainlog.archive.read.EarlierIds;
+import io.chainlog.archive.read.HistorySelector;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.store.ObjectStoreException;
@@ -75,6 +76,7 @@ class LogUploaderTest extends ArchiveFixture {
         };
     assertThatThrownBy(() -> log.uploadAll(store)).hasMessage("killed after the first page");
     assertThat(StoredHistory.findHistory(store, ModelLog.LOCATION, 1)).isNull();
+    assertThat(HistorySelector.hasHistory(store, ModelLog.LOCATION)).isFalse();
     log.uploadAll(store);
     assertThat(EarlierIds.findProblem(openLog(), 0)).isEmpty();
 
@@ -88,6 +90,20 @@ class LogUploaderTest extends ArchiveFixture {
     assertThat(EarlierIds.readPage(openLog(2L), true, new byte[2]).rows()).containsExactly(2);
     assertThat(store.listKeys(ModelLog.LOCATION.formatDirectory(2) + "earlier-ids/", "", 9))
         .hasSize(1);
+  }
+
+  @Test
+  void ignoresAnIncompleteHistoryUnlessItHasEntries() {
+    log.appendBatches(10);
+    log.uploadAll(store);
+    store.createObject(
+        EarlierIdPage.formatKey(ModelLog.LOCATION, 2, false, new byte[0]), List.of(new byte[1]));
+    store.createObject(StoredHistory.formatKey(ModelLog.LOCATION, 3), List.of(new byte[1]));
+    assertArchiveEquals(log);
+
+    String key = StoredHistory.formatKey(ModelLog.LOCATION, 1);
+    store.deleteObject(key);
+    assertThatThrownBy(this::openLog).hasMessageContaining(key);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.chainlog.archive.format.ArchiveObject;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.format.ObjectFooter;
 import io.chainlog.archive.format.ObjectName;
+import io.chainlog.archive.format.StoredHistory;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
 import java.time.Instant;
@@ -57,6 +58,8 @@ public final class HistorySelector {
             .sorted(Comparator.comparingLong(log -> log.getHistory().timeMs()))
             .toList();
     if (histories.isEmpty()) {
+      // A damaged document is the better explanation.
+      historyIds.forEach(id -> StoredHistory.findHistory(store, location, id));
       if (chosenIds.isEmpty()) {
         throw ArchiveIntegrityException.createMissing(
             store.formatUrl(location.formatDirectory() + "*/history"),
@@ -69,12 +72,26 @@ public final class HistorySelector {
     return histories;
   }
 
-  /** A killed archiver can leave a directory without any object. */
+  /** Returns false if no archiver has got as far as storing a history of the log. */
+  public static boolean hasHistory(ObjectStore store, LogLocation location) {
+    return location.listHistoryIds(store).stream()
+        .anyMatch(id -> findHistory(store, location, id).isPresent());
+  }
+
+  /**
+   * An archiver that is killed, or whose write is damaged, leaves a directory without an intact
+   * history. It uploads no entry before it has read that back.
+   */
   private static Optional<ArchivedLog> findHistory(
       ObjectStore store, LogLocation location, long id) {
-    return store.listKeys(location.formatDirectory(id), "", 1).isEmpty()
-        ? Optional.empty()
-        : Optional.of(ArchivedLog.openHistory(store, location, id));
+    try {
+      return Optional.of(ArchivedLog.openHistory(store, location, id));
+    } catch (ArchiveIntegrityException e) {
+      if (new ObjectName(location, id, Long.MAX_VALUE).listDescending(store, 1).isEmpty()) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   static boolean containsLastEntry(ArchivedLog log, ArchivedLog other) {

@@ -23,8 +23,11 @@ import io.chainlog.simulator.invariant.PromiseViolationError;
 import io.chainlog.simulator.invariant.ReferenceLog;
 import io.chainlog.simulator.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -211,16 +214,29 @@ public final class ArchiveWorkload implements AutoCloseable {
 
   /** Returns whether the last status shows every committed entry as archived. */
   public boolean isComplete() {
-    return !statuses.isEmpty() && statuses.stream().allMatch(this::isComplete);
+    return createProgressCondition().getAsBoolean();
   }
 
-  private boolean isComplete(ArchiveStatus archive) {
+  /** Returns a condition that holds once the entries that are committed now are archived. */
+  public BooleanSupplier createProgressCondition() {
+    var offsets = new HashMap<ReferenceLog, Long>();
+    for (ArchiveStatus archive : statuses) {
+      archive.logs().stream()
+          .map(log -> getReferenceLog(archive, log))
+          .forEach(log -> offsets.put(log, log.getCommitOffset()));
+    }
+    return () ->
+        !offsets.isEmpty() && statuses.stream().allMatch(archive -> hasReached(archive, offsets));
+  }
+
+  private boolean hasReached(ArchiveStatus archive, Map<ReferenceLog, Long> offsets) {
     return archive.logs().stream()
         .allMatch(
             log ->
                 log.confirmed()
                     && log.failure().isEmpty()
-                    && log.archivedOffset() >= getReferenceLog(archive, log).getCommitOffset());
+                    && log.archivedOffset()
+                        >= offsets.getOrDefault(getReferenceLog(archive, log), Long.MAX_VALUE));
   }
 
   /** Compares the complete archive with the reference logs. */

@@ -66,7 +66,10 @@ final class CompactedRestoreScenarioTest extends ArchivedScenario {
     workload.startLoad();
     runFor(3_000);
     archive.stopFaults();
-    waitUntil("compactions have passed " + minTrimOffset, () -> log.getTrimOffset() > minTrimOffset);
+    // A restore refuses a damaged last object, as it must.
+    waitUntil("the damaged objects are replaced", archive.createProgressCondition());
+    waitUntil(
+        "compactions have passed " + minTrimOffset, () -> log.getTrimOffset() > minTrimOffset);
     runFor(loop.getRandom().nextInt(2_000));
     archive.stopArchiving();
     runFor(loop.getRandom().nextInt(1_000));

@@ -175,7 +175,7 @@ final class ArchiveRestoreCommand {
   private PlannedLog planLog(Source source, int index, @Nullable RestoredTopic compacted) {
     TopicDescriptor topic = source.topic();
     var location = new LogLocation(topic.name(), topic.topicId(), index);
-    if (location.listHistoryIds(source.store()).isEmpty()) {
+    if (!HistorySelector.hasHistory(source.store(), location)) {
       return new PlannedLog(new RestoredTopic.RestoredLog(0, 0, 0, LogPosition.ZERO, 0), 0);
     }
     ArchivedLog archive = selectHistory(source.store(), location);
