@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
+import io.chainlog.launcher.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -25,6 +26,8 @@ import java.util.Map;
 public final class MixedCluster implements AutoCloseable {
   public static final List<String> RACKS = List.of("a", "b", "c");
 
+  private static final int CONTROLLER_COUNT = 3;
+  private static final int MAX_PORTS_PER_SERVER = 4;
   private static final String JAVA_OPTIONS =
       "-XX:-AlwaysPreTouch -Xms128m -Xmx512m -XX:TieredStopAtLevel=1";
 
@@ -49,11 +52,13 @@ public final class MixedCluster implements AutoCloseable {
       throws IOException, GeneralSecurityException {
     var previous =
         new Cli(buildPreviousRelease(), directory, Map.of("CHAINLOG_JAVA_OPTS", JAVA_OPTIONS));
+    // A reservation by the command would end at its exit, and leave a stopped server's ports free.
+    int basePort = Ports.reserveRange((nodeCount + CONTROLLER_COUNT) * MAX_PORTS_PER_SERVER);
     try {
       previous
           .runCommand(
-              "cluster start --secure --dir cluster --nodes %d --logs %d"
-                  .formatted(nodeCount, logCount))
+              "cluster start --secure --dir cluster --nodes %d --logs %d --base-port %d"
+                  .formatted(nodeCount, logCount, basePort))
           .assertSuccess();
     } finally {
       previous.runCommand("cluster stop --dir cluster");
