@@ -68,6 +68,12 @@ final class AppendBuffer {
       }
     }
 
+    boolean isDetached() {
+      synchronized (AppendBuffer.this) {
+        return isDetached;
+      }
+    }
+
     /** Records the automatic id and returns true, unless the reservation is detached. */
     boolean publishRequestId(long automaticId) {
       synchronized (AppendBuffer.this) {

@@ -2,6 +2,7 @@ package io.chainlog.client;
 
 import io.chainlog.client.core.AppendSubmission;
 import io.chainlog.client.core.ClientCore;
+import io.chainlog.client.core.DetachableCallback;
 import io.chainlog.client.core.LogSubscription;
 import io.chainlog.client.core.PositionQueries;
 import io.chainlog.protocol.EntryFormat;
@@ -456,7 +457,7 @@ public final class ChainlogClient implements AutoCloseable {
             clientId,
             destination,
             entry,
-            completion,
+            new ReservationCallback(completion),
             future,
             verdict.lastSeenFailure(),
             expectedLayout,
@@ -464,6 +465,19 @@ public final class ChainlogClient implements AutoCloseable {
             sender);
     if (!handle.submitCall(() -> core.submitAppend(submission))) {
       completion.accept(AppendResult.createRefusal(requestId, ClientCore.createClosedFailure()));
+    }
+  }
+
+  private record ReservationCallback(AppendBuffer.Reservation reservation)
+      implements DetachableCallback {
+    @Override
+    public void accept(AppendResult result) {
+      reservation.accept(result);
+    }
+
+    @Override
+    public boolean isDetached() {
+      return reservation.isDetached();
     }
   }
 

@@ -138,6 +138,43 @@ class BlockedCallbackTest {
   }
 
   @Test
+  void letsNoAppendPassTheRefusedRepeatOfAWithdrawnAppend() throws Exception {
+    var release = new CompletableFuture<Void>();
+    var repeatCallbackStart = new CompletableFuture<Void>();
+    var repeat = new CompletableFuture<AppendResult>();
+    var lock = new Object();
+    CompletableFuture<AppendResult> successor;
+    var options = server.createOptions().setAppendTimeout(Duration.ofSeconds(5)).build();
+    try (var writer = ChainlogClient.connect(options, "writer")) {
+      writer.getLatestOffset(LOG).get();
+      writer.getEventLoop().execute(release::join);
+      synchronized (lock) {
+        // The watchdog runs this callback, and so cannot detach the repeat before the release.
+        writer.append(
+            LOG,
+            "withdrawn".getBytes(UTF_8),
+            withdrawn -> {
+              writer.append(
+                  LOG,
+                  "repeat".getBytes(UTF_8),
+                  result -> {
+                    repeatCallbackStart.complete(null);
+                    synchronized (lock) {
+                      repeat.complete(result);
+                    }
+                  });
+              release.complete(null);
+            });
+        repeatCallbackStart.get();
+        successor = writer.append(LOG, "successor".getBytes(UTF_8));
+      }
+      assertThat(repeat.get().status()).isEqualTo(AppendResult.Status.REFUSED);
+      assertThat(successor.get().status()).isEqualTo(AppendResult.Status.REFUSED);
+      assertThat(writer.append(LOG, "last".getBytes(UTF_8)).get().offset()).isZero();
+    }
+  }
+
+  @Test
   void waitsForTheLastCallbackWhenAClientOfASharedRuntimeCloses() throws Exception {
     try (var runtime = ClientRuntime.start(server.createOptions().build())) {
       ChainlogClient writer = runtime.createClient("writer");

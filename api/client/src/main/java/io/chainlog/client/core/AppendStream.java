@@ -489,20 +489,21 @@ final class AppendStream extends PendingOperation {
     }
     ChainlogException successorFailure =
         StreamFailure.createSuccessorFailure(first.getRequestId(), cause);
-    PendingAppend successor = first.next;
-    AppendResult result = endAppend(first, cause);
-    producer
-        .getFailures()
-        .reportFailure(
-            producer.getClientId(),
-            log.getName(),
-            successorFailure,
-            first.future,
-            () -> context.runCallback(first.callback, result));
-    while (successor != null) {
-      PendingAppend next = successor.next;
-      context.runCallbackLater(successor.callback, endAppend(successor, successorFailure));
-      successor = next;
+    boolean hasAttachedFailure = false;
+    for (PendingAppend append = first; append != null; ) {
+      PendingAppend next = append.next;
+      boolean isFirst = append.equals(first);
+      AppendResult result = endAppend(append, isFirst ? cause : successorFailure);
+      boolean isAttached = !DetachableCallback.isDetached(append.callback);
+      if (isFirst || (isAttached && !hasAttachedFailure && !result.isAcknowledged())) {
+        hasAttachedFailure = isAttached;
+        producer
+            .getFailures()
+            .reportFailure(producer.getClientId(), log.getName(), successorFailure, append, result);
+      } else {
+        context.runCallbackLater(append.callback, result);
+      }
+      append = next;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.chainlog.client.core;
 
+import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import java.util.concurrent.Future;
@@ -22,16 +23,18 @@ final class FailureReporter {
 
   /**
    * Ends the appends to {@code log} that have not reached their stream with {@code
-   * successorFailure}, and later runs {@code callback}, which reports the first failed append.
+   * successorFailure}, and later reports {@code result} to the callback of {@code append}.
    */
   void reportFailure(
       String clientId,
       LogName log,
       ChainlogException successorFailure,
-      @Nullable Future<?> future,
-      Runnable callback) {
+      PendingAppend append,
+      AppendResult result) {
     scheduleDelivery(
-        lastFailure.addFailure(clientId, log, successorFailure, null), future, callback);
+        lastFailure.addFailure(clientId, log, successorFailure, append.callback, null),
+        append.future,
+        () -> context.runCallback(append.callback, result));
   }
 
   /** Like {@link #reportFailure}, for the latest candidate of {@code topicFailure}. */
@@ -41,7 +44,8 @@ final class FailureReporter {
       ChainlogException cause,
       Runnable callback) {
     scheduleDelivery(
-        lastFailure.addFailure(append.clientId(), append.destination(), cause, topicFailure),
+        lastFailure.addFailure(
+            append.clientId(), append.destination(), cause, append.callback(), topicFailure),
         append.future(),
         callback);
   }

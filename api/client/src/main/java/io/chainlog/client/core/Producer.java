@@ -192,12 +192,37 @@ final class Producer {
   /** Such an append must wait nowhere, because its timeout would end later, valid appends. */
   private boolean refuseIfAfterUnseenFailure(UnroutedAppend append, @Nullable TopicLayout layout) {
     AppendSubmission submission = append.submission();
-    ChainlogException failure =
-        submission.lastSeenFailure().findUnseenFailure(clientId, submission.destination(), layout);
-    if (failure != null) {
-      refuseAppend(append, failure);
+    StreamFailure seen = submission.lastSeenFailure();
+    ChainlogException failure = seen.findUnseenFailure(clientId, submission.destination(), layout);
+    if (failure == null) {
+      return false;
     }
-    return failure != null;
+    if (DetachableCallback.isDetached(submission.callback())
+        || seen.hasUnseenAttachedFailure(clientId, submission.destination(), layout)) {
+      refuseAppend(append, failure);
+    } else {
+      refuseAsCandidate(append, new TopicFailure(), failure);
+    }
+    return true;
+  }
+
+  /** Reports {@code append} as a failure, unless an earlier candidate always ends it. */
+  private void refuseAsCandidate(
+      UnroutedAppend append, TopicFailure failure, ChainlogException cause) {
+    AppendSubmission submission = append.submission();
+    Destination destination = submission.destination();
+    if (failure.addCandidate(
+        destination,
+        submission.lastSeenFailure().listPossibleCauses(clientId, destination, failure))) {
+      failures.reportCandidate(
+          failure,
+          submission,
+          cause,
+          () -> context.runCallback(submission.callback(), createRefusal(submission, cause)));
+      handleAppendEnd();
+    } else {
+      refuseAppend(append, cause);
+    }
   }
 
   private void refuseAppend(UnroutedAppend append, ChainlogException cause) {
@@ -255,22 +280,15 @@ final class Producer {
     /** Without the log count, any later append may belong to the log of the first. */
     private void refuseAppends(ChainlogException cause) {
       var failure = new TopicFailure();
+      boolean wasDetached = false;
       while (!appends.isEmpty()) {
         UnroutedAppend append = appends.remove();
-        AppendSubmission submission = append.submission();
-        Destination destination = submission.destination();
-        if (failure.addCandidate(
-            destination,
-            submission.lastSeenFailure().listPossibleCauses(clientId, destination, failure))) {
-          failures.reportCandidate(
-              failure,
-              submission,
-              cause,
-              () -> context.runCallback(submission.callback(), createRefusal(submission, cause)));
-          handleAppendEnd();
-        } else {
-          refuseAppend(append, cause);
+        // An attached append must not become the successor of a detached candidate.
+        if (wasDetached != DetachableCallback.isDetached(append.submission().callback())) {
+          wasDetached = !wasDetached;
+          failure = new TopicFailure();
         }
+        refuseAsCandidate(append, failure, cause);
       }
     }
 

@@ -1,5 +1,6 @@
 package io.chainlog.client.core;
 
+import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * event loop, or waiting for its topic. So a client's failures form a singly linked list. Each
  * submission holds the last node that its caller could see, and is checked against the later nodes
  * when it reaches its stream. Nodes that no submission needs are unreachable.
+ *
+ * <p>The application may have seen a {@linkplain DetachableCallback detached} failure long before
+ * its delivery, and repeated the append. So the first append that it ends, and that is not detached
+ * itself, is reported as a failure of its own.
  */
 public final class StreamFailure {
   /** Causes that concern one entry, and would be false of the appends behind it. */
@@ -43,6 +49,7 @@ public final class StreamFailure {
   private final String clientId;
   private final Destination destination;
   private final @Nullable ChainlogException successorFailure;
+  private final Consumer<AppendResult> appendCallback;
 
   /** Not null if the append failed before its topic was resolved. */
   private final @Nullable UnseenSuffix topicSuffix;
@@ -59,17 +66,20 @@ public final class StreamFailure {
       String clientId,
       Destination destination,
       @Nullable ChainlogException successorFailure,
+      Consumer<AppendResult> appendCallback,
       @Nullable UnseenSuffix topicSuffix,
       AtomicReference<StreamFailure> groupEnd) {
     this.clientId = clientId;
     this.destination = destination;
     this.successorFailure = successorFailure;
+    this.appendCallback = appendCallback;
     this.topicSuffix = topicSuffix;
     this.groupEnd = groupEnd;
   }
 
   static StreamFailure createSentinel() {
-    return new StreamFailure("", new LogName("", 0), null, null, new AtomicReference<>());
+    return new StreamFailure(
+        "", new LogName("", 0), null, result -> {}, null, new AtomicReference<>());
   }
 
   /**
@@ -89,6 +99,7 @@ public final class StreamFailure {
       String failedClientId,
       Destination failedDestination,
       ChainlogException failure,
+      Consumer<AppendResult> failedCallback,
       @Nullable TopicFailure topicFailure) {
     UnseenSuffix suffix = topicFailure == null ? null : new UnseenSuffix(topicFailure, 0);
     var end = new AtomicReference<StreamFailure>();
@@ -96,7 +107,8 @@ public final class StreamFailure {
       suffix = new UnseenSuffix(topicSuffix.failure(), topicSuffix.startIndex() + 1);
       end = groupEnd;
     }
-    var added = new StreamFailure(failedClientId, failedDestination, failure, suffix, end);
+    var added =
+        new StreamFailure(failedClientId, failedDestination, failure, failedCallback, suffix, end);
     end.set(added);
     next = added;
     return added;
@@ -150,6 +162,19 @@ public final class StreamFailure {
     return null;
   }
 
+  /** Returns whether a failure after this node that is not detached ends such an append. */
+  boolean hasUnseenAttachedFailure(
+      String appendClientId, Destination target, @Nullable TopicLayout layout) {
+    for (StreamFailure later = next; later != null; later = later.getNextGroup()) {
+      if (later.matchesTopic(appendClientId, target)
+          && !later.isDetached()
+          && later.endsAppend(target, layout)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Like {@link #findUnseenFailure}, but without a {@code layout} any log of the topic counts. */
   @Nullable ChainlogException findPossibleFailure(
       String appendClientId, Destination target, @Nullable TopicLayout layout) {
@@ -162,7 +187,7 @@ public final class StreamFailure {
     return null;
   }
 
-  /** Returns the failures after this node that end an append to {@code target} in some layouts. */
+  /** Returns the later, attached failures that end an append to {@code target} in some layouts. */
   List<UnseenSuffix> listPossibleCauses(
       String appendClientId, Destination target, TopicFailure excluded) {
     var causes = new ArrayList<UnseenSuffix>();
@@ -171,6 +196,7 @@ public final class StreamFailure {
       if (suffix != null
           && !suffix.failure().equals(excluded)
           && later.matchesTopic(appendClientId, target)
+          && !later.isDetached()
           && suffix.mayEndAppend(target)) {
         causes.add(suffix);
       }
@@ -180,6 +206,10 @@ public final class StreamFailure {
 
   private @Nullable StreamFailure getNextGroup() {
     return Objects.requireNonNull(groupEnd.get()).next;
+  }
+
+  private boolean isDetached() {
+    return DetachableCallback.isDetached(appendCallback);
   }
 
   private boolean matchesTopic(String appendClientId, Destination target) {

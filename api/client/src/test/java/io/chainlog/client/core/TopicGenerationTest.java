@@ -204,7 +204,7 @@ class TopicGenerationTest implements SubscriptionListener {
   void failsAppendOfAKeyWhoseIndexDiffersInTheNewTopic() {
     StreamFailure seen = StreamFailure.createSentinel();
     var cause = new ChainlogException(ErrorCode.UNKNOWN_TOPIC, "deleted");
-    seen.addFailure("writer", LOG, cause, null);
+    seen.addFailure("writer", LOG, cause, result -> {}, null);
 
     assertThat(
             seen.findUnseenFailure(
