@@ -4,7 +4,7 @@ Six ranges of 3,400 seeds, from 89,304,000 to 90,131,399, ran on the commit "Fol
 
 | Seed | Defect | Fix | Test |
 | --- | --- | --- | --- |
-| 89480731 | A gateway started while the controllers were empty and all nodes were down. It took their new cluster id, and its readers ended with a false `HISTORY_CHANGED`. 89480766 had the same error. | A gateway takes no first table that lists no node. If a new, empty node has joined those controllers, they look like a new cluster, and this does not help. | `GatewayAdoptionScenarioTest` |
+| 89480731 | A gateway started while the controllers were empty and all nodes were down. It took their new cluster id, and its readers ended with a false `HISTORY_CHANGED`. 89480766 had the same error. | A gateway takes no first table that lists no node. If a new, empty node has joined those controllers, they look like a new cluster, and this [does not help](gateway-before-adoption.md). | `GatewayAdoptionScenarioTest` |
 | 90128174 | A head without the cluster time wrote the gap of a lost end with the last timestamp of its log, which was 0. The age limit trimmed the gap at once, so a reader before it got `OFFSET_TRIMMED`, at which a Kafka consumer may skip to the end. | That head's marker waits for the time, as its appends do anyway. Reads of the log's end wait too. | `GapRetentionScenarioTest.writesTheGapOfALostEndOnlyWithATimestamp`, in 2 of its 10 seeds |
 | 90130313 | `accept-data-loss` ran 1 ms before a longer replica confirmed the fence. It resumed from a shorter one, and gave the other up, as its preview said. | The command is refused while a running node has a longer replica and has not confirmed the epoch. | `DataLossScenarioTest.givesUpNoLongerReplicaThatRunsButHasNotLearnedOfTheFence` |
 | 89304461 and others | A chain with two members in one site waited 5 minutes for its destroyed holder in the missing site, although the log had a few kilobytes and that site had other nodes. Three such seeds were read. | A log that is a short copy waits 10 s. | `SiteSpreadTest.movesShortLogToAnotherNodeIfItsHolderStaysDown` |

@@ -2,7 +2,19 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.ClientOptions;
+import io.chainlog.client.LogEntry;
+import io.chainlog.client.LogName;
+import io.chainlog.client.StartPosition;
+import io.chainlog.client.SubscriptionListener;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.workload.ClientMachine;
+import io.chainlog.testkit.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** A gateway has no disk that could contradict controllers which have lost theirs. */
@@ -22,5 +34,48 @@ class GatewayAdoptionScenarioTest extends GatewayScenario {
     assertThat(follower.getClusterId()).as("id with which it greets clients").isZero();
     assertRecovery();
     waitUntil("the gateway has the adopted id", () -> follower.getClusterId() == clusterId);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  @ExpectedFailure(bug = "gateway-before-adoption", message = "errors of a reader")
+  void continuesSubscriptionIfAnEmptyNodeHasJoinedEmptyControllers() {
+    startChain(3);
+    appendEntries(1);
+    cluster.addGateway();
+    gateway = cluster.getGateways().getFirst();
+    var reader = new RecordingListener();
+    new ClientMachine(cluster, "reader", ClientOptions.UNLIMITED_TIMEOUT)
+        .createClient("reader")
+        .subscribe(new LogName(Operator.TOPIC, 0), StartPosition.atOffset(0), reader);
+    waitUntil("the reader has an entry", () -> reader.endOffset > 0);
+    operator.setAdoptsNodeState(true);
+    gateway.crashProcess();
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getConsensus().restoreLog(0);
+
+    cluster.addNode();
+    gateway.startProcess();
+    runFor(3_000);
+    assertRecovery();
+    waitUntil(
+        "the reader has ended or has every entry",
+        () -> !reader.errorCodes.isEmpty() || reader.endOffset == log.getCommitOffset());
+
+    assertThat(reader.errorCodes).as("errors of a reader of an unchanged log").isEmpty();
+  }
+
+  private static final class RecordingListener implements SubscriptionListener {
+    final List<ErrorCode> errorCodes = new ArrayList<>();
+    long endOffset;
+
+    @Override
+    public void handleEntry(LogEntry entry) {
+      endOffset = entry.getOffset() + 1;
+    }
+
+    @Override
+    public void handleError(ChainlogException error) {
+      errorCodes.add(error.getErrorCode());
+    }
   }
 }
