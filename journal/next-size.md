@@ -52,3 +52,8 @@ On new machines, of which 134 lost over a core at times. All 85 million appends 
 
 The last machines were two load machines that lost three to four of their six cores. The worst wait of all, 4.5 s, came 2 s after the crash: over 20 joiners started to copy on three neighbours of the ring,
 whose JVMs went from 1.5 to 3.6 cores with idle disks. The leader used 1.55 cores, and there were 871 epochs.
+
+## The third run, `def701d9`
+
+[The manual](../docs/performance.md#a-million-appends-a-second) has its figures. The rate held and the check passed again. The median fell to 67 ms, and the worst waits [rose to 9 s](bugs/starved-nodes.md), on machines of which 214 were starved at times.
+The limit of two repairs for each node of the ring had landed; the crash was not followed by a wait like that of the second run, but one run does not show that the limit works.

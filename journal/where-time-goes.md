@@ -61,3 +61,44 @@ So the work went to coordination: fewer packets and wake-ups, and no reconfigura
 | Gateways took over devices without a fault | 460 a second |
 | The controller leader was nearly saturated | 82% of a core for 1,800 polls a second |
 | [Late readers were throttled below the append rate](late-readers.md) | 20 s behind at 750,000/s |
+
+## After this work, `def701d9`
+
+One run of each size, on other machines than above, so **the columns do not isolate the changes**. The load machines had 6 cores, the controllers 4, and the data was on the root disk instead of a loop device, which shortens a sync.
+Both history checks passed. [The next size](next-size.md) has its own entry. The floor's medians were 6.4 to 10.7 ms, so an append needs 10 ms with a gateway.
+
+| | 400,000/s | 1,000,000/s | Limit |
+| --- | --- | --- | --- |
+| Machines that lost over a core | 191 of 213 | 214 of 256 | |
+| **An append**, ms: median; mean; slowest 1% | 31; 52; over 442 | 67; 92; over 532 | 10 |
+| Generator late | 3.3 | 3.5 | 0 |
+| Device to gateway and back, as the remainder | 22 | 30 | 3 |
+| In the gateway: coalescing; response | 3.7; 1.0 | 8.5; 2.1 | 0.1 |
+| Gateway to head and back | 6.8 | 12 | 3 |
+| In the head: read and seal; response | 2.4; 0.5 | 8.3; 0.8 | 0.1 |
+| The head's sync, and the rest of the chain | 1.4 + 11.1 | 2.5 + 23.5 | 4.5 |
+| **Worst append by load machine**, ms: half; 90%; last | | | |
+| No fault | 586; 676; 6,095 | 7,569; 8,389; 8,978 | 19 to 53 |
+| A middle pauses | 253; 311; 489 | 6,029; 6,816; 7,111 | About 50 |
+| A head freezes | 436; 471; 631 | 885; 958; 1,040 | About 70 |
+| A gateway freezes | 209; 332; 2,114 | 469; 659; 1,253 | About 70 |
+| All devices reconnect | 496; 655; 1,155 | 1,786; 1,868; 7,897 | About 80 |
+| **Share of processor time**, %: computing; sending; idle for disk; idle; stolen | | | |
+| Nodes | 13; 17; 2; 52; 14 | 20; 20; 2; 43; 13 | |
+| Gateways | 9; 24; 0; 55; 12 | 13; 28; 0; 50; 9 | |
+| Load machines | 15; 18; 0; 50; 17 | 23; 24; 0; 38; 15 | |
+| Packets sent for each append: nodes; gateways | 1.7; 2.0 | 1.2; 1.6 | |
+| Share of the slowest 1% on the six most starved load machines | 98% | 74% | |
+
+The faults' rows cover appends due within 1 s of the fault; those of the first table cover whole phases. The stages are means of 10 to 15 s inside the phase without a fault.
+
+## What stands in the way
+
+The median is three times the limit at full size, and a failover five to six times. Neither is within twice.
+
+- **The tail belongs to starved machines.** The last load machines lost three to five of six cores, and their generators were up to a second late. No change to the servers helps those devices.
+  Nodes stall too: 151 of 266 epochs removed a member that two peers found silent, and injected faults explain about a dozen.
+- **The median belongs to hops.** A loaded hop takes 3.5 ms against 1.5 idle, while every thread is under half busy. A chain has three of the seven.
+  Sending from the head to both followers would save one, and double the head's outgoing bytes. It was not built.
+- **Packets did not fall at full size:** nodes send 1.7 for each append against 1.9, and gateways 2.0 against 2.1. Bare ACKs between nodes fell, but shorter syncs made more batches, and probes and their replies are still 123,000 a second.
+- **A frozen head's 436 ms is not broken down.** The stage metrics have no events of a single failover.
