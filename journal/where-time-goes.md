@@ -97,7 +97,7 @@ The faults' rows cover appends due within 1 s of the fault; those of the first t
 The median is three times the limit at full size, and a failover five to six times. Neither is within twice.
 
 - **The tail belongs to starved machines.** The last load machines lost three to five of six cores, and their generators were up to a second late. No change to the servers helps those devices.
-  Nodes stall too: 151 of 266 epochs removed a member that two peers found silent, and injected faults explain about a dozen.
+  Nodes stall too: 151 of 266 epochs removed a member that two peers found silent, and injected faults explain 6.
 - **The median belongs to hops.** A loaded hop takes 3.5 ms against 1.5 idle, while every thread is under half busy. A chain has three of the seven.
   Sending from the head to both followers would save one, and double the head's outgoing bytes. It was not built.
 - **Packets did not fall at full size:** nodes send 1.7 for each append against 1.9, and gateways 2.0 against 2.1. Bare ACKs between nodes fell, but shorter syncs made more batches, and probes and their replies are still 123,000 a second.
