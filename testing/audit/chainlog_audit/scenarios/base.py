@@ -122,6 +122,8 @@ class Scenario:
         for name, fault in self.list_faults():
             if not await self._run_step(name, self.injector.inject_fault(name, fault)):
                 await self.save_status()
+                # The final read needs the processes that the interrupted fault has killed.
+                self.cluster.start_processes()
                 return
         await self.injector.wait_until_started()
 
