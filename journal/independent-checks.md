@@ -42,7 +42,7 @@ Every scenario runs the checks of P1 to P8. The clients are raw native ones, HTT
 ## Method
 
 Each scenario has its own network namespace, with a host for each server or site. Disks are synced, and no fault drops unsynced writes.
-The clients append 300 to 1,000 small entries a second, and 2,000 more in the two scenarios for devices. That is far below the product's rates, because the recorder is one Python thread.
+The clients append 300 to 1,000 small entries a second, and up to 2,000 more in the scenarios for devices and client ids. That is far below the product's rates, because the recorder is one Python thread.
 Servers have the default `failure-timeout`, no warm-up and no optimizing compiler, which took most of the processors after each restart.
 
 A scenario passes only if it has evidence of its mechanisms, such as removed tombstones or retries on both sides of a gap, and if the checks report each violation that is then planted in copies of its history.
@@ -50,12 +50,33 @@ There are 24 kinds, of which 14 to 19 fit a scenario. No metric shows a node's s
 
 ## Results
 
-Each scenario but `processes` passed on a build between 5cd4d0b2 and 5fd5f5d8, and `local --secure` passed all 27 faults on 5cd4d0b2.
+The last run was on def701d9 with seed 1, four scenarios at a time. Its 17 processors also ran the CI, and the host stole 15 to 45% of them, so it is incomplete.
+Only the fix of the order after a blocked event loop changed the product afterwards.
+
+| Scenario | On def701d9 | Last pass, if not then |
+| --- | --- | --- |
+| `sites` | passed: 105,716 entries, 152 epochs, 18 of 18 planted violations reported | |
+| `trims` | passed: 64,299 entries, 89 epochs, 18 of 18 planted violations reported | |
+| `compaction` | passed: 58,020 entries, 89 epochs, 16 of 16 planted violations reported | |
+| `network` | passed: 78,475 entries, 176 epochs, 17 of 17 planted violations reported | |
+| `starvation` | passed: 46,291 entries, 30 epochs, 17 of 17 planted violations reported | |
+| `devices` | passed: 262,450 entries, 125 epochs, 14 of 14 planted violations reported | |
+| `forwarded-devices` | passed: 140,170 entries, 60 epochs, 14 of 14 planted violations reported | |
+| `queue` | passed: 41,757 entries, 70 epochs, 15 of 15 planted violations reported | |
+| `loss` | passed: 13,602 entries, 40 epochs, 19 of 19 planted violations reported | |
+| `gateways` | **Failed by timeout.** The chains were not whole 45 s after all processes were killed: the servers took 17 to 24 s to start, and the controllers held three elections. The checks of the record found nothing else. | 586ac85f |
+| `archive` | **Failed by timeout.** While the store was down, one client's backlog took more than 20 s, although 327 of its appends were acknowledged. The harness then left the store down, so the final read failed and unread entries were reported as missing; it now restarts it. | 5fd5f5d8, and 2eb325be |
+| `processes` | **No verdict.** The run was ended after 475 s, before its check. | 5fd5f5d8 |
+| `upgrade` | **No verdict.** The run was ended after 475 s, before its check. | 586ac85f |
+| `client-ids` | **No verdict.** The run was ended after 475 s, before its check. | 5fd5f5d8 |
+
+`testing/kafka-history/run --gateways 2` passed on 5fd5f5d8 with five of its ten faults: 232,200 records, each consumed by both groups. A run with all ten was ended after 470 s, before its check.
 
 ## Findings before the last run
 
 | Observation | Explanation |
 | --- | --- |
+| **An append was acknowledged behind 12 refused ones whose failure the application could not have seen** (P7; `local`, 5fd5f5d8). | A defect of the Java client. The watchdog had refused an append of a blocked event loop. When the loop resumed, that append's failure ended later ones, but counted as seen at once, because its callback had already run. A program of 25 lines showed it in two of two runs. With dbd78683 the later append is refused in both. |
 | After a site was wiped, one chain stayed in two sites for 71 s, and a move for balance went from one node to another of the same site meanwhile (74b13ed6). | A defect, which the first round had seen once. A standby that was dropped in the outage was avoided for 60 s and blocked its site. With 71605bf8 the same seed passed: chains were spread after 0.4 to 24 s. |
 | Chains were not whole 45 s after three nodes were killed. | Two scenarios shared five processors, of which the host stole half. The nodes took 27 to 33 s to start, and the controllers held four elections. A scenario now gets four processors; its limit and seed are unchanged. |
 | Nothing was trimmed for 120 s in `archive`. | The scenario was wrong: an outage suspends an age limit, as documented. It has a size limit now, with the same wait. |
@@ -72,8 +93,10 @@ The kernel of this machine has neither `netem` nor `ss -K`, so packets are lost 
 | `ReferenceLog.recordRestore` | It excused `REQUEST_UNDECIDABLE` for every unrestored request of an archive that began late. It now excuses only those from before the archive's first confirmation, with a test. |
 | `LoadBalanceTest.spreadsHeadsOfLostNodeOverManySuccessors` | Weaker by design: with copysets, a survivor among 30 nodes gains four heads instead of two. The former limits hold on 10 nodes. |
 | `StarvedNodeTest` | Two tests follow a rule that was reversed on purpose: stolen time now shortens a chain only after a lasting wait. They assert both bounds. |
+| `CompactedRestoreScenarioTest` | After two of ten seeds failed, it ran five, with larger compactions. With ten seeds and small compactions again, it found a defect: an empty history with a damaged document blocked a restore. That is fixed. |
+| `CopysetTest` | Its bound on links after a repair is gone, because repairs are now spread on purpose. Its bound on replicas is tighter. |
 | The benchmark's `SlowLinkHandler` | Not weaker. It delays the same bytes, and only stops announcing reads that it still holds back. |
-| All other changes from 9c538249 to 5fd5f5d8 | They add assertions, remove the exemptions of fixed bugs, or follow renamed and removed code. |
+| All other changes from 9c538249 to 41309e31 | Read as diffs of existing files. They add assertions, remove the exemptions of fixed bugs, or follow renamed and removed code. |
 
 ## The first two rounds
 
