@@ -17,6 +17,19 @@ Two models that had not written the changes read them, and their objections are 
 | operator-9 | The gap after an accepted loss has removed its trigger | Proves nothing |
 | leads-7 | The last refusal may be fatal | Holds |
 
-The other scripts were not run on this release. Many need `--min-chain-length 1`, `log resume` after a sole member's crash, or offsets after a gap.
-
 The first versions of leads-9 and operator-5 passed without reaching their triggers. Both now check that precondition.
+
+## The other scripts
+
+153 scripts belong to other finds. They ran in the order of their rank, on two loaded cores, the first 44 that hold on `5cd4d0b2` and the rest on `4c5208e0`.
+**116 hold, 5 prove nothing, and 32 were not reached.** Scripts that failed in their set-up were run again after an adaptation, or with more processor time.
+So was one that failed its check, `restarted_controller_never_catches_up.py`, whose controllers were not ready within 45 s while the host took half of the processor time. It held in its second run.
+
+The adaptations are not in the patch, and had no second reader: a chain of one gets `--min-chain-length 1`, a read continues after a gap, and status comes from the command line while a proxy blocks a node's own peer address.
+
+| Proves nothing | Cause |
+| --- | --- |
+| client-5 with a client of 1.0.0 | That client is now refused. |
+| regression-3 | Its sole member waits for `log resume` after the crash, as documented. The chain of three served all reads. |
+| leads-10 | It exits with 1. The former store's save got `UNKNOWN_TOPIC`; a new store saved offset 50 in the re-created topic, and a load returned 1,000,000,050. It was not traced whether the script adds the topic's start offset. |
+| K12, kafka-4 | Their set-up timed out, at a trim and at kafkajs's first acknowledgement. Probably they need the start offset and `awaits-sends`; that was not tried. |
