@@ -20,4 +20,5 @@ Hence the short variants, and these builds:
 - At `c7bcc907`, on 8 quiet cores, a head with a narrow link to its clients kept its role: p99 1,425 ms, where `429763ad` had 5 ms. `0e72d5d1` changed that handover.
 - On 16 cores of a busy machine with 24% steal, `gray-failures-short.json` had a p99 of 104 to 365 ms without a fault. For the narrow link, `def701d9` had 741; 897; 545 and 1.1.0 had 138; 276; 245.
 - A paused middle costs 50 to 56 ms against 30 to 36 in 1.1.0, and a crashed head 74 to 81 against 33 to 72. The causes were not traced.
+- In the one quiet run of `def701d9`, the narrow link cost a p99 of 9.5 ms. But a slow disk cost 43 and a slow link 53, where `c7bcc907` had 8.4 and 7.3, and the member with the slow link was replaced only after 4 s. `rolling-restart-short.json` ran beside it on the same disk. This may be a regression; it was not traced.
 - Not repeated: `300-processes.json`, `replacement.json`, `measure-isolation`, and the restart of all servers.
