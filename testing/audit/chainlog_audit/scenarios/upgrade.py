@@ -9,7 +9,7 @@ from pathlib import Path
 from ..processes import ServerProcess, stop_processes
 from .base import Faults, Scenario, ScenarioError, ScenarioOptions
 
-CLUSTER_VERSION = 4
+CLUSTER_VERSION = 5
 
 
 class UpgradeScenario(Scenario):

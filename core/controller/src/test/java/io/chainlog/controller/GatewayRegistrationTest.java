@@ -9,6 +9,7 @@ import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.VersionRange;
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.GatewayStatus;
 import io.chainlog.controller.session.PollConnection;
 import java.util.List;
@@ -29,16 +30,13 @@ class GatewayRegistrationTest {
     String rejection = "";
 
     ModelGateway(String gatewayId, String peerAddress) {
+      this(gatewayId, peerAddress, ClusterVersion.LATEST);
+    }
+
+    ModelGateway(String gatewayId, String peerAddress, int latestVersion) {
       descriptor =
           new GatewayDescriptor(
-              gatewayId,
-              ++lastIncarnation,
-              "public:1",
-              "",
-              "",
-              peerAddress,
-              "",
-              ClusterVersion.LATEST);
+              gatewayId, ++lastIncarnation, "public:1", "", "", peerAddress, "", latestVersion);
       cluster.scheduler.scheduleMs(0, this::sendPoll);
     }
 
@@ -165,6 +163,22 @@ class GatewayRegistrationTest {
     cluster.runFor(200);
 
     assertThat(gateway.rejection).contains("chainlog cluster finalize-upgrade");
+  }
+
+  @Test
+  void refusesTheFinalizationWhileAGatewayRunsThePreviousRelease() {
+    cluster = new ModelCluster(3, ClusterVersion.RELEASE_1_2);
+    var outdated = new ModelGateway("a", "a:1", ClusterVersion.RELEASE_1_2);
+    var _ = new ModelGateway("b", "b:1");
+    cluster.runFor(200);
+    var finalization = new AdminRequest.FinalizeUpgrade(false);
+
+    cluster.assertRefusal(cluster.sendAdmin(finalization), "without support for version 5: a");
+
+    outdated.polling = false;
+    cluster.runFor(4000);
+    cluster.sendAdmin(finalization);
+    assertThat(cluster.getStatus().clusterVersion()).isEqualTo(ClusterVersion.LATEST);
   }
 
   private List<String> listGatewayIds() {

@@ -1,7 +1,7 @@
 package io.chainlog.controller;
 
+import static io.chainlog.cluster.ClusterVersion.LATEST;
 import static io.chainlog.cluster.ClusterVersion.RELEASE_1_1;
-import static io.chainlog.cluster.ClusterVersion.RELEASE_1_2;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,7 +30,7 @@ class UpgradeTest {
 
   @Test
   void startsNewClusterAtLatestVersion() {
-    assertThat(new ModelCluster(1).getStatus().clusterVersion()).isEqualTo(RELEASE_1_2);
+    assertThat(new ModelCluster(1).getStatus().clusterVersion()).isEqualTo(LATEST);
   }
 
   @Test
@@ -44,7 +44,7 @@ class UpgradeTest {
     var command =
         StateCodec.decodeCommand(
             cluster.committedCommands.stream()
-                .filter(bytes -> bytes[0] == RELEASE_1_2)
+                .filter(bytes -> bytes[0] == LATEST)
                 .findFirst()
                 .orElseThrow());
     assertThatThrownBy(() -> StateCodec.encodeCommand(command, RELEASE_1_1))
@@ -52,7 +52,7 @@ class UpgradeTest {
 
     cluster.replaceLeader(cluster.core.createSnapshot());
     cluster.runFor(500);
-    assertThat(cluster.getStatus().clusterVersion()).isEqualTo(RELEASE_1_2);
+    assertThat(cluster.getStatus().clusterVersion()).isEqualTo(LATEST);
     assertThat(cluster.sendAdmin(FINALIZE)).isInstanceOf(AdminResponse.Result.class);
   }
 
@@ -100,10 +100,10 @@ class UpgradeTest {
     cluster.followerIds = List.of("c1");
     cluster.followerVersion = RELEASE_1_1;
 
-    cluster.assertRefusal(cluster.sendAdmin(FINALIZE), "without support for version 4: c1, n1");
+    cluster.assertRefusal(cluster.sendAdmin(FINALIZE), "without support for version 5: c1, n1");
     assertThat(cluster.getStatus().nodes())
         .extracting(NodeStatus::latestVersion)
-        .containsExactly(4, 3, 4, 4);
+        .containsExactly(5, 3, 5, 5);
   }
 
   @Test
@@ -120,7 +120,7 @@ class UpgradeTest {
     cluster.runFor(1000);
 
     assertThat(node.rejection)
-        .contains("supports only cluster version 3, but the cluster is at version 4");
+        .contains("supports only cluster version 3, but the cluster is at version 5");
     assertThat(node.catalog.catalog().getClusterVersion()).isEqualTo(RELEASE_1_1);
   }
 
@@ -133,7 +133,7 @@ class UpgradeTest {
 
     adoptNodeState();
 
-    assertCatalogVersion(RELEASE_1_2);
+    assertCatalogVersion(LATEST);
   }
 
   @Test
@@ -152,18 +152,18 @@ class UpgradeTest {
 
   @Test
   void announcesThatEmptyControllersRaiseTheVersion() {
-    cluster.initialClusterVersion = RELEASE_1_2;
+    cluster.initialClusterVersion = LATEST;
     cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
 
     assertThat(adoptNodeState())
         .anyMatch(effect -> effect.contains("cluster version rises from 3"));
-    assertCatalogVersion(RELEASE_1_2);
+    assertCatalogVersion(LATEST);
   }
 
   private void finalizeUpgrade() {
     assertThat(cluster.sendAdmin(FINALIZE)).isInstanceOf(AdminResponse.Result.class);
     cluster.runFor(500);
-    assertCatalogVersion(RELEASE_1_2);
+    assertCatalogVersion(LATEST);
   }
 
   private List<String> adoptNodeState() {

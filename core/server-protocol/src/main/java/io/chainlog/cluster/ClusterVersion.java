@@ -8,11 +8,12 @@ package io.chainlog.cluster;
 public final class ClusterVersion {
   public static final int RELEASE_1_1 = 3;
   public static final int RELEASE_1_2 = 4;
+  public static final int RELEASE_1_3 = 5;
 
   /** The range of versions at which this release can run. */
   public static final int OLDEST = RELEASE_1_1;
 
-  public static final int LATEST = RELEASE_1_2;
+  public static final int LATEST = RELEASE_1_3;
 
   private ClusterVersion() {}
 

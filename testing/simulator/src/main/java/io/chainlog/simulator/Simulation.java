@@ -50,7 +50,9 @@ public final class Simulation {
     var cluster = new SimulatedCluster(loop, ClusterShape.drawShape(loop));
     loop.writeTrace(() -> "seed=" + seed + " " + cluster.getShape());
     if (seed % UPGRADE_SEED_PERIOD == 0 && seed % ARCHIVE_SEED_PERIOD != 0) {
-      cluster.getVersions().setInitialVersion(ClusterVersion.OLDEST);
+      cluster
+          .getVersions()
+          .setInitialVersion(seed % 3 == 0 ? ClusterVersion.RELEASE_1_2 : ClusterVersion.OLDEST);
     }
     if (seed % 4 == 3) {
       // With steps of 32 to 1,024 offsets, heads wait for reservations.

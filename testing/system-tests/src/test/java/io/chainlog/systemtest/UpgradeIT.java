@@ -129,13 +129,13 @@ final class UpgradeIT {
       CommandResult result =
           cluster.getCli(CURRENT).runCommand(FINALIZE + " --bootstrap " + node.getAddress());
       assertThat(result.assertFailure("upgrade").error())
-          .containsAnyOf("a server of an earlier release", "without support for version 4");
+          .containsAnyOf("a server of an earlier release", "without support for version 5");
     }
   }
 
   private void finalizeUpgrade() throws Exception {
     assertThat(layout.waitUntilWhole(Clusters.TIMEOUT).clusterVersion())
-        .isEqualTo(ClusterVersion.RELEASE_1_1);
+        .isEqualTo(ClusterVersion.RELEASE_1_2);
     runUntilSuccess(CURRENT, FINALIZE);
     crashLeader();
     crashHead();
@@ -155,12 +155,12 @@ final class UpgradeIT {
   private void assertPreviousReleaseIsRefused() {
     LocalProcess node = layout.getNodes().getLast();
     cluster.stopServers(List.of(node));
-    cluster.runUntilExit(node, PREVIOUS).assertExit("formatVersion=4");
+    cluster.runUntilExit(node, PREVIOUS).assertExit("formatVersion=5");
     cluster.startServers(List.of(node), CURRENT);
 
     LocalProcess controller = layout.getControllers().getLast();
     cluster.stopServers(List.of(controller));
-    cluster.runUntilExit(controller, PREVIOUS).assertExit("format version 4");
+    cluster.runUntilExit(controller, PREVIOUS).assertExit("format version 5");
     cluster.startServers(List.of(controller), CURRENT);
   }
 

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Finalizes an upgrade once every controller, and every node that is not lost, runs a release that
+ * Finalizes an upgrade once every controller, gateway and node that is not lost runs a release that
  * supports it. A silent process blocks it, because it may be a paused one of the earlier release.
  */
 record UpgradeOperations(
@@ -57,6 +57,9 @@ record UpgradeOperations(
         outdatedIds.add(node.getId());
       }
     }
+    state.getGateways().stream()
+        .filter(gateway -> gateway.latestVersion() < version)
+        .forEach(gateway -> outdatedIds.add(gateway.gatewayId()));
     var obstacles = new ArrayList<String>();
     StatusWarnings.addWarning(
         obstacles, "processes without support for version " + version, outdatedIds, "upgrade them");
