@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Appends fail only as a suffix of the stream, so none can pass one that failed. After a final
  * refusal the stream drains first, so that the later appends end as refused and not as unknown.
  * {@link StreamDeclarations} keeps an unknown one from passing the appends that follow it. A
- * gateway may forward an attempt arbitrarily late and to any head, so there an append that has
- * timed out stays in the stream until it has an outcome, after which its delayed attempts are
- * duplicates.
+ * gateway may forward an attempt arbitrarily late and to any head, so there an append that was
+ * reported as unknown keeps its request id, and stays in the stream until that id has an outcome,
+ * after which its delayed attempts are duplicates.
  */
 final class AppendStream extends PendingOperation {
   private static final long RETRY_BASE_NANOS = 4_000_000;
@@ -69,6 +69,10 @@ final class AppendStream extends PendingOperation {
 
   private boolean isDraining;
   private boolean hasFinalRefusal;
+
+  /** The client was rejected, so the abandoned appends wait for the next submission. */
+  private boolean isSuspended;
+
   private int retryCount;
   private long retryNanos;
 
@@ -101,10 +105,13 @@ final class AppendStream extends PendingOperation {
   void submitAppend(AppendSubmission submission, long submitNanos, long nowNanos) {
     var append = new PendingAppend(this, submission, submitNanos);
     requestIds.registerAppend(append);
+    if (newest == null || isSuspended) {
+      isSuspended = false;
+      recordProgress(nowNanos);
+    }
     append.previous = newest;
     if (newest == null) {
       oldest = append;
-      recordProgress(nowNanos);
     } else {
       newest.next = append;
     }
@@ -127,15 +134,14 @@ final class AppendStream extends PendingOperation {
     if (awaitedAppend != null && nowNanos - awaitedAppend.submitNanos >= timeoutNanos) {
       String awaited = log + " at " + (session == null ? "no head" : session);
       awaited += isThrottled ? ", which throttles this client by a quota" : "";
-      abandonUnresolvedAppends(awaitedAppend);
-      failSuffix(
-          awaitedAppend, CoreContext.createTimeout(timeoutNanos, awaited, findLastFailure()));
+      abandonAndFailAwaitedAppends(
+          CoreContext.createTimeout(timeoutNanos, awaited, findLastFailure()));
     }
-    if (oldest != null) {
+    if (oldest != null && !isSuspended) {
       followRoute(nowNanos);
       sendAppends(nowNanos);
     }
-    if (oldest == null) {
+    if (oldest == null || isSuspended) {
       return IDLE;
     }
     if (isThrottled && window.isEmpty() && retryNanos - nowNanos > 0) {
@@ -344,13 +350,7 @@ final class AppendStream extends PendingOperation {
     }
     if (isDraining && window.isEmpty()) {
       if (hasFinalRefusal) {
-        requestIds.resolveCollisions(oldest);
-        removeAbandonedAppends(findFirstAppend(append -> append.finalRefusal != null));
-      }
-      PendingAppend refused =
-          hasFinalRefusal ? findFirstAppend(append -> append.finalRefusal != null) : null;
-      if (refused != null) {
-        failSuffix(refused, Objects.requireNonNull(refused.finalRefusal));
+        endRefusedAppends();
       }
       hasFinalRefusal = false;
       isDraining = false;
@@ -359,11 +359,39 @@ final class AppendStream extends PendingOperation {
     }
   }
 
+  private void endRefusedAppends() {
+    requestIds.resolveCollisions(oldest);
+    while (oldest != null && oldest.isAbandoned && oldest.isStoredAndTrimmed()) {
+      removeAppend(oldest);
+    }
+    removeAbandonedAppends(findFirstAppend(PendingAppend::isEntryRefused));
+    PendingAppend refused = findFirstAppend(append -> append.finalRefusal != null);
+    if (refused == null) {
+      return;
+    }
+    ChainlogException cause = Objects.requireNonNull(refused.finalRefusal);
+    if (refused.isAbandoned || (log.isGatewayRoute() && !refused.isEntryRefused())) {
+      suspendStream(cause);
+      return;
+    }
+    if (refused.isStoredAndTrimmed() && refused.equals(findOldestAwaitedAppend())) {
+      abandonUnresolvedAppends(refused.next);
+    }
+    failSuffix(refused, cause);
+  }
+
+  /** A rejection of the client decides no request id: a gateway may hold an accepted attempt. */
+  private void suspendStream(ChainlogException cause) {
+    isSuspended = true;
+    abandonAndFailAwaitedAppends(cause);
+  }
+
   private void sendAppends(long nowNanos) {
     EndpointSession head = session;
     if (head == null
         || sendCursor == null
         || isDraining
+        || isSuspended
         || retryNanos - nowNanos > 0
         || log.getHeadAddress() == null
         || !log.isResolved()) {
@@ -373,7 +401,7 @@ final class AppendStream extends PendingOperation {
       ChainlogException fatalFailure =
           producer.getPool().confirmFatalFailure(head, log, this, nowNanos);
       if (fatalFailure != null) {
-        failAllAppends(fatalFailure);
+        suspendStream(fatalFailure);
       }
       return;
     }
@@ -455,15 +483,27 @@ final class AppendStream extends PendingOperation {
     return findFirstAppend(append -> !append.isAbandoned);
   }
 
+  private void abandonAndFailAwaitedAppends(ChainlogException cause) {
+    PendingAppend first = findOldestAwaitedAppend();
+    for (PendingAppend append = oldest;
+        append != null && append.isAbandoned;
+        append = append.next) {
+      append.clearClientRefusal();
+    }
+    abandonUnresolvedAppends(first);
+    failSuffix(first, cause);
+  }
+
   /** Keeps the appends from {@code first} that a gateway may hold. None can pass a refused one. */
-  private void abandonUnresolvedAppends(PendingAppend first) {
+  private void abandonUnresolvedAppends(@Nullable PendingAppend first) {
     for (PendingAppend append = first;
         append != null
             && log.isGatewayRoute()
-            && append.finalRefusal == null
+            && !append.isEntryRefused()
             && (append.correlationId != 0 || append.hasUnresolvedAttempt || append.offset >= 0);
         append = append.next) {
       append.isAbandoned = true;
+      append.clearClientRefusal();
     }
   }
 

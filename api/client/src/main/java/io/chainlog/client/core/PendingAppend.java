@@ -4,6 +4,7 @@ import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.RelayedSender;
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import java.util.concurrent.Future;
@@ -59,6 +60,25 @@ final class PendingAppend implements ResponseHandler {
   /** Returns the request id, or -1 until an automatic one is assigned. */
   long getRequestId() {
     return EntryFormat.getRequestId(entry, 0);
+  }
+
+  /** Returns whether the final refusal holds for every attempt, whichever credential sent it. */
+  boolean isEntryRefused() {
+    return finalRefusal != null
+        && finalRefusal.getErrorCode() != ErrorCode.UNAUTHENTICATED
+        && finalRefusal.getErrorCode() != ErrorCode.PERMISSION_DENIED;
+  }
+
+  /** An unresolved attempt may have stored it, so it holds back no successor of that attempt. */
+  boolean isStoredAndTrimmed() {
+    return hasUnresolvedAttempt
+        && finalRefusal != null
+        && finalRefusal.getErrorCode() == ErrorCode.REQUEST_EXPIRED;
+  }
+
+  /** Forgets a final refusal that an attempt with another credential may not get. */
+  void clearClientRefusal() {
+    finalRefusal = isEntryRefused() ? finalRefusal : null;
   }
 
   @Override

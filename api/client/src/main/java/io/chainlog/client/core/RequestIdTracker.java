@@ -82,9 +82,12 @@ final class RequestIdTracker {
     }
   }
 
-  /** A trimmed entry cannot be compared, and may be the result of an unresolved attempt. */
+  /**
+   * A trimmed entry cannot be compared, and may be the result of an unresolved attempt. The id of
+   * an abandoned append was reported, so the other entry may be the application's repeat of it.
+   */
   private static boolean hasCollided(PendingAppend append) {
-    if (!append.isAutomatic || append.finalRefusal == null) {
+    if (!append.isAutomatic || append.isAbandoned || append.finalRefusal == null) {
       return false;
     }
     ErrorCode code = append.finalRefusal.getErrorCode();

@@ -101,6 +101,11 @@ public final class FakeCluster {
     return received.stream().filter(item -> type.isInstance(item.request())).count();
   }
 
+  /** Makes clients take the members for a gateway and its spares. */
+  public void useGatewayRoutes() {
+    epoch += LogRoute.MIN_GATEWAY_EPOCH;
+  }
+
   /** Stops commits and heartbeats, as a failed member does until the next epoch. */
   public void stallChain() {
     isStalled = true;

@@ -56,7 +56,7 @@ public final class FakeLog {
         .orElse(-1);
   }
 
-  int addEntry(byte[] entry) {
+  public int addEntry(byte[] entry) {
     String key = EntryFormat.getRequestId(entry, 0) + ":" + EntryFormat.getClientId(entry, 0);
     offsetsByRequest.put(key, entries.size());
     entries.add(entry);
