@@ -32,7 +32,7 @@ final class RouteResolver {
 
   RouteResolver(CoreContext context) {
     this.context = context;
-    pool = new SessionPool(context, context.options.getCredential(), IDLE_TIMEOUT_NANOS);
+    pool = new SessionPool(context, /* credential= */ null, IDLE_TIMEOUT_NANOS);
     knownAddresses.addAllAbsent(context.options.getBootstrapAddresses());
   }
 

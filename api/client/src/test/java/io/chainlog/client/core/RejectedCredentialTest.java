@@ -164,6 +164,19 @@ class RejectedCredentialTest {
   }
 
   @Test
+  void looksUpATopicWithTheRenewedCredential(@TempDir Path directory) throws IOException {
+    Path credentialFile = Files.writeString(directory.resolve("token"), "old");
+    ClientCore client =
+        network
+            .createGroup(ClientOptions.builder(TAIL).setCredentialFile(credentialFile), 1)
+            .createClient("truck", null);
+    Files.writeString(credentialFile, "new");
+    rejectCredentialAt("old", Set.of(HEAD, MIDDLE, TAIL));
+
+    assertThat(network.awaitResult(appendText(client, 1, "scanned")).getOffsetOrThrow()).isZero();
+  }
+
+  @Test
   void failsAtOnceIfEveryMemberRejectsIt() {
     rejectCredentialAt(Set.of(HEAD, MIDDLE, TAIL));
     var result = appendText(createClient(TAIL), 1, "scanned");
