@@ -24,6 +24,9 @@ final class RouteCache {
   /** Lets the resolver's own timeout, which names the cause, arrive first. */
   private static final long TIMEOUT_GRACE_NANOS = 2_000_000_000;
 
+  /** The pool's credential decides on the answer. */
+  private record RefreshKey(SessionPool pool, String topic) {}
+
   private final CoreContext context;
   private final RouteResolver resolver;
   private final Map<String, List<CachedRoute>> topics = new HashMap<>();
@@ -32,11 +35,14 @@ final class RouteCache {
   private final Map<String, List<CompletableFuture<List<CachedRoute>>>> waiters =
       new LinkedHashMap<>();
 
+  private final QueryCoalescer<RefreshKey, List<LogRoute>> refreshes;
+
   private @Nullable LogRoute gatewayRoute;
 
   RouteCache(CoreContext context, RouteResolver resolver) {
     this.context = context;
     this.resolver = resolver;
+    refreshes = new QueryCoalescer<>(context, key -> queryTopic(key.pool(), key.topic()));
   }
 
   static ChainlogException createUnknownLogFailure(String topic, int logIndex, int logCount) {
@@ -80,8 +86,15 @@ final class RouteCache {
     return waiter;
   }
 
-  /** Asks a node for the routes, and forgets the cached ones if they are of a deleted topic. */
+  /**
+   * Asks a node for the routes, and forgets the cached ones if they are of a deleted topic. An
+   * answer has the routes of all logs, so the callers for single logs share it.
+   */
   CompletableFuture<List<LogRoute>> refreshTopic(SessionPool pool, String topic) {
+    return refreshes.joinNextQuery(new RefreshKey(pool, topic));
+  }
+
+  private CompletableFuture<List<LogRoute>> queryTopic(SessionPool pool, String topic) {
     return Query.startQuery(
             pool, targetAnyNode(), id -> new Request.GetTopic(id, topic), Response.Topic.class)
         .thenApply(

@@ -24,6 +24,7 @@ import io.chainlog.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +57,23 @@ class TopicGenerationTest implements SubscriptionListener {
   private void adoptTopic(String name) {
     cluster.renameTopic(name, "adopted");
     cluster.getMembers().forEach(network::resetConnections);
+  }
+
+  @Test
+  void sharesLookupsButNoneThatStartedBeforeTheCall() {
+    int formerLogId = network.awaitResult(client.getRoutes(LOG.topic())).get(0).logId();
+    cluster.received.clear();
+    var first = client.getRoutes(LOG.topic());
+    network.scheduler.runUntil(() -> cluster.countRequests(Request.GetTopic.class) == 1);
+    cluster.deleteTopic(LOG.topic());
+    cluster.createTopic(LOG.topic(), 4);
+
+    var later = Stream.generate(() -> client.getRoutes(LOG.topic())).limit(1000).toList();
+    network.awaitAll(later);
+
+    assertThat(first.join().get(0).logId()).isEqualTo(formerLogId);
+    assertThat(later).allMatch(routes -> routes.join().get(0).logId() != formerLogId);
+    assertThat(cluster.countRequests(Request.GetTopic.class)).isEqualTo(2);
   }
 
   @Test
