@@ -88,6 +88,7 @@ public final class DiskQueue implements Closeable {
           new TopicBindings(directory, reserve, !manifest.getByteCountsByBase().isEmpty());
       var undeliverable = new UndeliverableStore(directory, reserve, damageReports);
       var journal = new EventJournal(files, manifest, reserve, undeliverable, maxBytes);
+      files.finishConversion(manifest);
       var refusedEvents = new RefusedEvents(journal, undeliverable);
       var sender =
           new QueueSender(journal, refusedEvents, bindings, damageReports, client, listener);

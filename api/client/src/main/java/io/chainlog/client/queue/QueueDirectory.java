@@ -17,16 +17,24 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The files of one queue, locked against other processes and bound to one client id. */
 final class QueueDirectory implements Closeable {
   static final String MANIFEST_FILE_NAME = "manifest";
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueueDirectory.class);
   private static final String SEGMENT_SUFFIX = ".events";
-  private static final int FORMAT_VERSION = 3;
+  private static final int FIRST_MANIFEST_VERSION = 3;
+
+  /** From this version on, the manifest has its slot count. */
+  private static final int FORMAT_VERSION = 4;
 
   private final Path path;
   private final DirectoryLock lock;
+  private final String clientId;
+  private final int formatVersion;
 
   /** Holds the first unfinished position. */
   private final RandomAccessFile progressFile;
@@ -36,14 +44,15 @@ final class QueueDirectory implements Closeable {
   private QueueDirectory(Path path, DirectoryLock lock, String clientId) throws IOException {
     this.lock = lock;
     this.path = path;
-    int formatVersion = readFormatVersion(clientId);
+    this.clientId = clientId;
+    formatVersion = readFormatVersion(clientId);
     contiguousPosition =
         formatVersion == 1 || formatVersion == 2
             ? readPosition(path.resolve("compacted"))
             : Long.MAX_VALUE;
-    if (formatVersion < FORMAT_VERSION) {
+    if (formatVersion < FIRST_MANIFEST_VERSION) {
       createFile(MANIFEST_FILE_NAME);
-      writeIdentity(clientId, /* isPresent= */ formatVersion > 0);
+      writeIdentity(FIRST_MANIFEST_VERSION, /* isPresent= */ formatVersion > 0);
     }
     progressFile = new RandomAccessFile(path.resolve("progress").toFile(), "rw");
   }
@@ -75,10 +84,21 @@ final class QueueDirectory implements Closeable {
     }
     var file = new RandomAccessFile(manifestPath.toFile(), "rwd");
     try {
-      return new SegmentManifest(file);
+      return new SegmentManifest(file, /* expectsSlotCount= */ formatVersion == FORMAT_VERSION);
     } catch (IOException e) {
       file.close();
       throw e;
+    }
+  }
+
+  /** If a full disk prevents the conversion, the next process repeats it. */
+  void finishConversion(SegmentManifest manifest) {
+    if (formatVersion < FORMAT_VERSION && manifest.isWritten()) {
+      try {
+        writeIdentity(FORMAT_VERSION, /* isPresent= */ true);
+      } catch (IOException e) {
+        LOGGER.warn("cannot convert queue directory={}: {}", path, e.toString());
+      }
     }
   }
 
@@ -243,9 +263,9 @@ final class QueueDirectory implements Closeable {
    * Locks out earlier releases, which would misread marks and leave the manifest outdated. Without
    * a free block it overwrites the present file. One byte changes, so no write can be torn.
    */
-  private void writeIdentity(String clientId, boolean isPresent) throws IOException {
+  private void writeIdentity(int version, boolean isPresent) throws IOException {
     Path file = path.resolve("identity");
-    byte[] identity = formatIdentity(FORMAT_VERSION, clientId).getBytes(StandardCharsets.UTF_8);
+    byte[] identity = formatIdentity(version, clientId).getBytes(StandardCharsets.UTF_8);
     try {
       DurableFiles.writeFile(file, identity);
     } catch (IOException e) {

@@ -1,5 +1,7 @@
 package io.chainlog.client.queue;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -16,14 +18,19 @@ import java.util.TreeMap;
  * damage. One above it belongs to a write that a crash interrupted. Thread-safe.
  *
  * <p>The file is an array of slots, which are overwritten in place and never span two sectors. A
- * slot holds the segment's base and byte count, each followed by its complement, or only zeros.
+ * slot holds the segment's base and byte count, each followed by its complement, or a free marker.
+ * One slot holds the number of slots instead, so that a zeroed or truncated file is corrupt. In
+ * format 3, that slot is absent and a free one has only zeros.
  *
  * <p>Invariant: no durable count exceeds its segment's durable size. A count is raised after the
  * segment's sync, and lowered before its rewrite or deletion.
  */
 final class SegmentManifest implements Closeable {
   private static final int SLOT_BYTES = 4 * Long.BYTES;
-  private static final byte[] FREE_SLOT = new byte[SLOT_BYTES];
+  private static final byte[] FREE_SLOT = "free".repeat(SLOT_BYTES / 4).getBytes(US_ASCII);
+
+  /** No segment has this base. */
+  private static final long SLOT_COUNT_KEY = -1;
 
   private final RandomAccessFile file;
   private final Map<Long, Integer> slotIndexesByBase = new HashMap<>();
@@ -31,14 +38,16 @@ final class SegmentManifest implements Closeable {
   private final BitSet unwrittenSlots = new BitSet();
   private final int corruptSlotCount;
   private ByteBuffer slots;
+  private int slotCount;
 
   /** Takes ownership of {@code file}, whose writes must be synchronous. */
-  SegmentManifest(RandomAccessFile file) throws IOException {
+  SegmentManifest(RandomAccessFile file, boolean expectsSlotCount) throws IOException {
     this.file = file;
     int fileBytes = Math.toIntExact(file.length());
-    int slotCount = (fileBytes + SLOT_BYTES - 1) / SLOT_BYTES;
+    slotCount = (fileBytes + SLOT_BYTES - 1) / SLOT_BYTES;
     slots = ByteBuffer.allocate(slotCount * SLOT_BYTES);
     file.readFully(slots.array(), 0, fileBytes);
+    var zeroedSlots = new BitSet();
     for (int slotIndex = 0; slotIndex < slotCount; slotIndex++) {
       ByteBuffer slot = slots.slice(slotIndex * SLOT_BYTES, SLOT_BYTES);
       long base = slot.getLong(0);
@@ -47,22 +56,35 @@ final class SegmentManifest implements Closeable {
           && slotIndexesByBase.putIfAbsent(base, slotIndex) == null) {
         usedSlots.set(slotIndex);
       } else if (!slot.equals(ByteBuffer.wrap(FREE_SLOT))) {
+        zeroedSlots.set(slotIndex, slot.equals(ByteBuffer.allocate(SLOT_BYTES)));
         freeSlot(slotIndex);
       }
     }
-    corruptSlotCount = unwrittenSlots.cardinality();
+    int garbledCount = unwrittenSlots.cardinality() - zeroedSlots.cardinality();
+    Integer countIndex = slotIndexesByBase.get(SLOT_COUNT_KEY);
+    if (!expectsSlotCount) {
+      corruptSlotCount = garbledCount;
+    } else if (countIndex == null) {
+      corruptSlotCount = Integer.MAX_VALUE;
+    } else {
+      int expectedCount = (int) getSlotValue(countIndex);
+      corruptSlotCount =
+          garbledCount
+              + zeroedSlots.get(0, expectedCount).cardinality()
+              + Math.max(0, expectedCount - slotCount);
+    }
+    setByteCount(SLOT_COUNT_KEY, slotCount);
   }
 
-  /** Returns how many slots were neither valid nor free when the file was read. */
+  /** Returns how many slots may have been lost when the file was read. */
   int getCorruptSlotCount() {
     return corruptSlotCount;
   }
 
   synchronized NavigableMap<Long, Long> getByteCountsByBase() {
     var byteCounts = new TreeMap<Long, Long>();
-    slotIndexesByBase.forEach(
-        (base, slotIndex) ->
-            byteCounts.put(base, slots.getLong(slotIndex * SLOT_BYTES + 2 * Long.BYTES)));
+    slotIndexesByBase.forEach((base, slotIndex) -> byteCounts.put(base, getSlotValue(slotIndex)));
+    byteCounts.remove(SLOT_COUNT_KEY);
     return byteCounts;
   }
 
@@ -78,6 +100,13 @@ final class SegmentManifest implements Closeable {
       usedSlots.set(slotIndex);
       unwrittenSlots.set(slotIndex);
     }
+    if (slotIndex == slotCount) {
+      setByteCount(SLOT_COUNT_KEY, ++slotCount);
+    }
+  }
+
+  synchronized boolean isWritten() {
+    return unwrittenSlots.isEmpty();
   }
 
   /** The change is durable after {@link #writeChanges}. */
@@ -101,6 +130,10 @@ final class SegmentManifest implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     file.close();
+  }
+
+  private long getSlotValue(int slotIndex) {
+    return slots.getLong(slotIndex * SLOT_BYTES + 2 * Long.BYTES);
   }
 
   private void freeSlot(int slotIndex) {

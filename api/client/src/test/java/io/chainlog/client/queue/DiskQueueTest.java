@@ -621,7 +621,7 @@ class DiskQueueTest {
     Files.createDirectories(directory.resolve("identity.tmp/child"));
 
     assertThatNoException().isThrownBy(() -> openQueue().close());
-    assertThat(directory.resolve("identity")).hasContent("format=3 clientId=t");
+    assertThat(directory.resolve("identity")).hasContent("format=4 clientId=t");
   }
 
   @Test

@@ -253,6 +253,36 @@ class QueueDamageTest {
   }
 
   @Test
+  void reportsALostSegmentWhoseSlotIsZeroedOrCutOff() throws Exception {
+    enqueueOffline("a");
+    enqueueOffline("b");
+    Path original = saveDirectory();
+    Path manifest = directory.resolve("manifest");
+    byte[] bytes = Files.readAllBytes(manifest);
+
+    for (int keptBytes = 0; keptBytes < bytes.length; keptBytes += 32) {
+      byte[] prefix = Arrays.copyOf(bytes, keptBytes);
+      for (byte[] damaged : List.of(prefix, Arrays.copyOf(prefix, bytes.length))) {
+        restoreDirectory(original);
+        Files.write(manifest, damaged);
+        Files.delete(listSegments().get(1));
+
+        assertThat(drainQueue().isReported()).as("keptBytes=%d", keptBytes).isTrue();
+      }
+    }
+  }
+
+  /** Its manifest has no slot count, and a free slot has only zeros. */
+  @Test
+  void opensAQueueOfRelease120WithoutDamage() throws Exception {
+    restoreDirectory(Path.of(getClass().getResource("/queue-1.2.0").toURI()));
+    Files.write(directory.resolve("manifest"), new byte[32], StandardOpenOption.APPEND);
+    enqueueOffline("c");
+
+    assertThat(drainQueue()).isEqualTo(new Outcome(List.of("a", "b", "c"), List.of(), false));
+  }
+
+  @Test
   void ignoresDamageToFinishedEvents() throws Exception {
     enqueueOffline("a");
     try (DiskQueue queue = openQueue()) {
