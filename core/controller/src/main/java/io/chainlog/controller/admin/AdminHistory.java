@@ -16,9 +16,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Checks the {@link AdminCondition} of a request against the applied ones, and records it. */
 public final class AdminHistory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AdminHistory.class);
   private static final int MAX_RECORDED_EFFECTS = 8;
 
   /** An adoption depends on every other subject, and can change it. */
@@ -67,7 +70,7 @@ public final class AdminHistory {
     if (call.request() instanceof AdminRequest.CancelChange cancel) {
       return ChangeCancellation.cancelChange(cancel, call.credentialId(), state, timeMs, isHalted);
     }
-    AdminOutcome outcome = planner.apply(call.request());
+    AdminOutcome outcome = planRequest(call.request(), planner);
     if (outcome.changes().isEmpty()
         || (outcome.response() instanceof AdminResponse.Result preview && !preview.applied())) {
       return outcome;
@@ -117,6 +120,25 @@ public final class AdminHistory {
                 json,
                 effects)));
     return new AdminOutcome(changes, outcome.response());
+  }
+
+  /**
+   * Planning changes no state, so the leader can go on after a defect in it. Otherwise the repeated
+   * request would stop each next leader.
+   */
+  private static AdminOutcome planRequest(
+      AdminRequest request, Function<AdminRequest, AdminOutcome> planner) {
+    try {
+      return planner.apply(request);
+    } catch (RuntimeException exception) {
+      String requestType = request.getClass().getSimpleName();
+      LOGGER.error("Planning a request of type={} failed", requestType, exception);
+      return AdminOutcome.createAnswer(
+          AdminException.rejectState(
+                  "%s was not applied, because of an internal error: %.300s"
+                      .formatted(requestType, exception))
+              .toResponse());
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.chainlog.cluster.admin;
 
+import com.fasterxml.jackson.annotation.Nulls;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.wire.VersionedJson;
 import io.chainlog.protocol.KeyHashType;
@@ -21,6 +22,7 @@ public final class AdminJson {
           .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .annotationIntrospector(new NullableIntrospector())
+          .changeDefaultNullHandling(handling -> handling.withContentNulls(Nulls.FAIL))
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .addModule(VersionedJson.createReadingModule())
           .build();
