@@ -15,6 +15,7 @@ import io.chainlog.replication.ClientConnection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,7 @@ final class AdminForwarder {
     private final Request.Admin request;
     private final Iterator<NodeDescriptor> nodes;
     private @Nullable Link link;
+    private @Nullable Future<?> timer;
     private boolean isSent;
 
     Forwarding(
@@ -86,7 +88,7 @@ final class AdminForwarder {
         isSent = true;
         link.sendRequest(request);
         link.flush();
-        loop.schedule(RESPONSE_TIMEOUT_NANOS, () -> handleClose("timed out"));
+        startTimer(RESPONSE_TIMEOUT_NANOS, () -> handleClose("timed out"));
       } else if (response instanceof Response.Admin) {
         finishForwarding(response);
       } else if (response instanceof Response.Refused refusal) {
@@ -117,15 +119,21 @@ final class AdminForwarder {
         finishForwarding(createFailure("gateway " + port.serverId() + " reaches no node"));
         return;
       }
-      Link attempt = new SocketLink(port, loop, nodes.next().peerAddress(), token, this);
-      link = attempt;
-      loop.schedule(
-          WELCOME_TIMEOUT_NANOS,
-          () -> {
-            if (!isSent && attempt.equals(link)) {
-              tryNextNode();
-            }
-          });
+      link = new SocketLink(port, loop, nodes.next().peerAddress(), token, this);
+      startTimer(WELCOME_TIMEOUT_NANOS, this::tryNextNode);
+    }
+
+    private void startTimer(long delayNanos, Runnable task) {
+      cancelTimer();
+      timer = loop.scheduleCancellable(delayNanos, task);
+    }
+
+    /** A timer retains the request, which no longer counts as pending once it has finished. */
+    private void cancelTimer() {
+      if (timer != null) {
+        timer.cancel(false);
+        timer = null;
+      }
     }
 
     private Response createFailure(String message) {
@@ -141,6 +149,7 @@ final class AdminForwarder {
     }
 
     private void closeLink() {
+      cancelTimer();
       if (link != null) {
         link.close();
         link = null;

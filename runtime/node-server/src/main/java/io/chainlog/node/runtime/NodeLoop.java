@@ -10,6 +10,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -137,7 +138,12 @@ public final class NodeLoop implements Scheduler, Executor, AutoCloseable {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    var _ = loop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+    var _ = scheduleCancellable(delayNanos, task);
+  }
+
+  /** A cancellation on this loop releases {@code task} at once. */
+  public Future<?> scheduleCancellable(long delayNanos, Runnable task) {
+    return loop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
   }
 
   @Override

@@ -5,6 +5,7 @@ import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.chainlog.transport.security.AuthenticationException.Reason;
@@ -80,7 +81,7 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
       throws AuthenticationException {
     checkLength(token);
     try {
-      SignedJWT jwt = SignedJWT.parse(token);
+      SignedJWT jwt = parseCanonicalToken(token);
       for (byte[] key : keys) {
         if (jwt.verify(new MACVerifier(key))) {
           return parseClaims(jwt.getJWTClaimsSet(), now);
@@ -98,10 +99,22 @@ public record Credential(String id, Permissions permissions, Instant expiresAt) 
       throws AuthenticationException {
     checkLength(token);
     try {
-      return parseClaims(SignedJWT.parse(token).getJWTClaimsSet(), now);
+      return parseClaims(parseCanonicalToken(token).getJWTClaimsSet(), now);
     } catch (ParseException | RuntimeException _) {
       throw new AuthenticationException("credential is malformed");
     }
+  }
+
+  /**
+   * The library's decoder skips invalid characters and unused bits of the signature. A token has
+   * only one spelling apart from the white space around it, because a gateway keeps each.
+   */
+  private static SignedJWT parseCanonicalToken(String token) throws ParseException {
+    SignedJWT jwt = SignedJWT.parse(token);
+    if (!Base64URL.encode(jwt.getSignature().decode()).equals(jwt.getSignature())) {
+      throw new ParseException("the signature is not canonical Base64url", 0);
+    }
+    return jwt;
   }
 
   private static void checkLength(String token) throws AuthenticationException {

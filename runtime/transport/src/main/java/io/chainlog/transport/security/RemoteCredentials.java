@@ -3,9 +3,11 @@ package io.chainlog.transport.security;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -56,6 +58,10 @@ public final class RemoteCredentials {
   private final Map<String, TokenState> states = new HashMap<>();
   private final Map<Long, TokenState> questions = new LinkedHashMap<>();
   private final Set<TokenState> unverifiedStates = new HashSet<>();
+
+  /** The unverified states that give way to a new token, oldest first. */
+  private final SequencedSet<TokenState> refusedStates = new LinkedHashSet<>();
+
   private final LongSupplier monotonicClock;
   private QuestionSender sender = (_, _) -> {};
   private long lastQuestionId = PROBE_ID;
@@ -88,7 +94,7 @@ public final class RemoteCredentials {
   synchronized CompletableFuture<Boolean> requestVerdict(
       String token, CredentialClock.Reading now) {
     try {
-      return findOrAddState(token, now).firstVerdict;
+      return findOrAddState(token.trim(), now).firstVerdict;
     } catch (AuthenticationException _) {
       return CompletableFuture.completedFuture(true);
     }
@@ -96,7 +102,7 @@ public final class RemoteCredentials {
 
   synchronized Credential getCredential(String token, CredentialClock.Reading now)
       throws AuthenticationException {
-    TokenState state = states.get(token);
+    TokenState state = states.get(token.trim());
     if (state == null) {
       Credential.parseUnverifiedToken(token, now);
     } else if (state.refusal != null) {
@@ -113,7 +119,10 @@ public final class RemoteCredentials {
     TokenState state = states.get(token);
     if (state == null) {
       if (unverifiedStates.size() >= MAX_UNVERIFIED_COUNT) {
-        throw createUnverifiedFailure();
+        if (refusedStates.isEmpty()) {
+          throw createUnverifiedFailure();
+        }
+        removeState(refusedStates.getFirst());
       }
       state =
           new TokenState(
@@ -129,13 +138,15 @@ public final class RemoteCredentials {
 
   private synchronized @Nullable TokenState recordVerdict(CredentialVerdict verdict) {
     TokenState state = questions.remove(verdict.id());
-    if (state != null) {
+    if (state != null && state.equals(states.get(state.token))) {
       state.refusal = verdict.refusal();
       if (state.refusal != null) {
         unverifiedStates.add(state);
+        refusedStates.addLast(state);
         state.activityNanos = monotonicClock.getAsLong();
       } else {
         unverifiedStates.remove(state);
+        refusedStates.remove(state);
       }
     }
     if (!nodeGeneration.equals(OptionalInt.of(verdict.generation()))) {
@@ -156,12 +167,15 @@ public final class RemoteCredentials {
         states.values().stream()
             .filter(state -> nowNanos - state.activityNanos > getLifetimeNanos(state))
             .toList();
-    for (TokenState state : expiredStates) {
-      states.remove(state.token);
-      unverifiedStates.remove(state);
-    }
+    expiredStates.forEach(this::removeState);
     questions.values().removeIf(state -> !state.equals(states.get(state.token)));
     return expiredStates;
+  }
+
+  private void removeState(TokenState state) {
+    states.remove(state.token);
+    unverifiedStates.remove(state);
+    refusedStates.remove(state);
   }
 
   private long getLifetimeNanos(TokenState state) {

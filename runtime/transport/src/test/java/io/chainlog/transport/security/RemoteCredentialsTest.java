@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -78,6 +79,44 @@ class RemoteCredentialsTest {
 
     assertThat(verdict).isDone();
     assertRefusal(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void keepsOneSpellingOfAToken() throws Exception {
+    var _ = credentials.requestVerdict(token, NOW);
+    answerQuestion(0, null);
+    char lastCharacter = token.charAt(token.length() - 1);
+    String prefix = token.substring(0, token.length() - 1);
+
+    for (String spelling :
+        List.of(
+            token + "!",
+            token + "=",
+            prefix + "*" + lastCharacter,
+            prefix + (char) (lastCharacter + 1))) {
+      assertThat(credentials.requestVerdict(spelling, NOW)).isDone();
+      assertThatThrownBy(() -> credentials.getCredential(spelling, NOW))
+          .hasMessageContaining("malformed");
+    }
+    assertThat(credentials.requestVerdict(" " + token + "\r\n", NOW)).isDone();
+    assertThat(credentials.getCredential(token + "\n", NOW).id()).isEqualTo("truck");
+    assertThat(questionIds).isEmpty();
+  }
+
+  @Test
+  void admitsANewTokenAfterAFloodOfRefusedOnes() throws Exception {
+    for (int index = 0; index < RemoteCredentials.MAX_UNVERIFIED_COUNT; index++) {
+      String forgedToken = createToken("forged-" + index);
+      var _ = credentials.requestVerdict(forgedToken, NOW);
+      credentials.handleVerdict(
+          new CredentialVerdict(
+              questionIds.remove(forgedToken), 0, new AuthenticationException("forged")));
+    }
+
+    assertThat(credentials.requestVerdict(token, NOW)).isNotDone();
+    answerQuestion(0, null);
+
+    assertThat(credentials.getCredential(token, NOW).id()).isEqualTo("truck");
   }
 
   @Test
