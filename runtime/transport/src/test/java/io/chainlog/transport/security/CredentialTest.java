@@ -352,6 +352,14 @@ class CredentialTest {
   }
 
   @Test
+  void refusesToStartWithAnEmptyRevocationFile() throws IOException {
+    Files.writeString(memberDirectory.resolve("revoked-credentials"), "");
+
+    assertThatThrownBy(() -> SecurityContext.loadContext(security.getConfig()))
+        .hasMessageContaining("revoked-credentials is empty");
+  }
+
+  @Test
   void refusesAnUntrustedCertificateWithoutAnAdvertisedHost() throws IOException {
     Path otherMember = directory.resolve("other-member");
     ClusterAuthority.createOrOpenAuthority(directory.resolve("other"))
