@@ -19,7 +19,6 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.flow.FlowControlHandler;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.util.HashMap;
@@ -44,7 +43,6 @@ public final class HttpListener implements AutoCloseable {
 
   private static final int MAX_REQUEST_LINE_BYTES = 4096;
   private static final int MAX_HEADER_BYTES = 16 << 10;
-  private static final long IDLE_TIMEOUT_SECONDS = 60;
 
   /** Each thread has its own share of the direct memory, which must hold several large bodies. */
   private static final int THREAD_COUNT =
@@ -115,7 +113,7 @@ public final class HttpListener implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            new IdleStateHandler(true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
+            new IdleTimeoutHandler(),
             // Not HttpServerCodec, which closes a connection with over 128 pipelined requests.
             new HttpResponseEncoder(),
             new HttpRequestDecoder(
