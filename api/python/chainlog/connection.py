@@ -33,7 +33,9 @@ class Connection:
         if self._http is None or self._http.sock is None:
             self._http = (
                 HTTPSConnection(
-                    url.netloc, timeout=CONNECT_TIMEOUT_S, context=self._cluster.tls_context
+                    url.netloc,
+                    timeout=CONNECT_TIMEOUT_S,
+                    context=self._cluster.create_tls_context(),
                 )
                 if url.scheme == "https"
                 else HTTPConnection(url.netloc, timeout=CONNECT_TIMEOUT_S)

@@ -67,7 +67,8 @@ def encode_bytes(name: str, value: bytes) -> dict[str, Any]:
     if not isinstance(value, bytes):
         raise TypeError(f"{name} has type {type(value).__name__}, expected bytes")
     # Base64 adds a third to the bytes on a device's link, and an escaped control byte adds more.
-    if value.isascii() and (text := value.decode()).isprintable():
+    escape_count = value.count(b"\\") + value.count(b'"')
+    if value.isascii() and (text := value.decode()).isprintable() and escape_count <= len(text) / 3:
         return {name: text}
     return {f"{name}_base64": b64encode(value).decode()}
 

@@ -1,7 +1,10 @@
 import os
+import sqlite3
+import sys
 import threading
 from collections.abc import Iterable
 from contextlib import closing
+from weakref import WeakSet
 
 from .cluster import Cluster
 from .connection import Connection, logger
@@ -12,11 +15,23 @@ from .store import EventStore, UndeliverableEvent
 
 MAX_CLIENT_ID_BYTES = 255
 
+_stores: WeakSet[EventStore] = WeakSet()
+
+
+def leak_inherited_connections() -> None:
+    for store in _stores:
+        store.leak_connection()
+
+
+if sys.platform != "win32":
+    os.register_at_fork(after_in_child=leak_inherited_connections)
+
 
 class Outbox:
     """Stores events in a local file, and appends each once and in order within its log.
 
-    It works offline and across restarts. One process at a time can open path. Thread-safe.
+    It works offline and across restarts. One process at a time can open path, and a forked child
+    cannot use its parent's outbox. Thread-safe.
     """
 
     def __init__(
@@ -33,6 +48,8 @@ class Outbox:
         self._connection = Connection(cluster, topic)
         self._sender = BatchSender(self._connection, client_id)
         self._store = EventStore(path, topic, client_id, max_bytes)
+        _stores.add(self._store)
+        self._owner_pid = os.getpid()
         # Guards the store. The sender never holds it during a request.
         self._changed = threading.Condition()
         self._closed = threading.Event()
@@ -44,9 +61,9 @@ class Outbox:
         return self.enqueue_events([event])[0]
 
     def enqueue_events(self, events: Iterable[Event]) -> list[int]:
-        """Stores all events or none, with one sync."""
+        """Stores all events or none, in one transaction."""
         encoded_events = [encode_event(event) for event in events]
-        with self._changed:
+        with self._get_lock():
             self._changed.notify_all()
             return self._store.add_events(encoded_events)
 
@@ -55,7 +72,7 @@ class Outbox:
 
         Raises TimeoutError with the last failure, or ChainlogError if an event is undeliverable.
         """
-        with self._changed:
+        with self._get_lock():
             if not self._changed.wait_for(lambda: not self._store.has_pending_event(), timeout_s):
                 raise TimeoutError(
                     f"events are unsent after timeout_s={timeout_s}; last_error={self._last_error}"
@@ -68,22 +85,24 @@ class Outbox:
                 )
 
     def list_undeliverable_events(self) -> list[UndeliverableEvent]:
-        with self._changed:
+        with self._get_lock():
             return self._store.list_undeliverable_events()
 
     def resend_event(self, request_id: int, event: Event) -> None:
         """Replaces an undeliverable event with event, which gets a new id and is sent last."""
-        with self._changed:
+        with self._get_lock():
             self._changed.notify_all()
             self._store.replace_undeliverable_event(request_id, [encode_event(event)])
 
     def discard_event(self, request_id: int) -> None:
         """Deletes an undeliverable event."""
-        with self._changed:
+        with self._get_lock():
             self._store.replace_undeliverable_event(request_id, [])
 
     def close(self) -> None:
-        """Returns at once. Unsent events stay in the file."""
+        """Returns at once. Unsent events stay in the file. Does nothing in a forked child."""
+        if os.getpid() != self._owner_pid:
+            return
         with self._changed:
             self._closed.set()
             self._changed.notify_all()
@@ -94,6 +113,15 @@ class Outbox:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _get_lock(self) -> threading.Condition:
+        """A forked child has no sender thread, and would repeat its parent's request ids."""
+        if os.getpid() != self._owner_pid:
+            raise sqlite3.ProgrammingError(
+                f"the outbox was opened by pid={self._owner_pid}, not by pid={os.getpid()};"
+                " open another file with another client_id after the fork"
+            )
+        return self._changed
 
     def _send_events(self) -> None:
         with closing(self._connection):

@@ -3,6 +3,7 @@ import time
 from collections.abc import Generator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
+from http import HTTPStatus
 from typing import Any
 
 from .cluster import Cluster
@@ -45,9 +46,11 @@ def follow_log(
     start = {name: value for name, value in starts.items() if value is not None}
     with closing(Connection(cluster, topic)) as connection:
         while True:
+            is_accepted = False
             try:
                 path = f"logs/{log:d}/follow"
                 with connection.send_request(path, start, SILENCE_TIMEOUT_S) as response:
+                    is_accepted = response.status == HTTPStatus.OK
                     if start_position := response.getheader("Chainlog-Start-Position"):
                         start = {"position": start_position}
                     for line in filter(bytes.strip, response):
@@ -59,7 +62,10 @@ def follow_log(
             except ssl.SSLCertVerificationError:
                 raise
             except (ChainlogError, *TRANSPORT_ERRORS) as error:
-                if isinstance(error, ChainlogError) and not error.retryable:
+                # A stream ends when its credential expires, and the next request may have another.
+                if isinstance(error, ChainlogError) and not (
+                    error.retryable or (is_accepted and error.code == "UNAUTHENTICATED")
+                ):
                     raise
                 time.sleep(connection.record_failure(error))
 

@@ -1,5 +1,6 @@
 import time
 from dataclasses import dataclass, field
+from http import HTTPStatus
 
 from .connection import Connection, parse_line
 from .errors import ChainlogError, parse_error
@@ -46,6 +47,8 @@ class BatchSender:
     def send_batch(self, lines: dict[int, bytes]) -> BatchResult:
         body = b"\n".join(lines.values())
         start_time = time.monotonic()
+        # After any failure the next batch is small, because a proxy or a link may limit its size.
+        batch_bytes, self.batch_bytes = self.batch_bytes, MIN_BATCH_BYTES
         try:
             with self._connection.send_request(
                 "append-batch", {"client_id": self._client_id}, self._timeout_s, body
@@ -54,8 +57,10 @@ class BatchSender:
                 result.retry_after_s = float(response.getheader("Retry-After", "0"))
         except TimeoutError:
             self._timeout_s = min(MAX_TIMEOUT_S, 2 * self._timeout_s)
-            self.batch_bytes = MIN_BATCH_BYTES
             raise
+        if response.status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
+            return result
+        self.batch_bytes = batch_bytes
         elapsed_s = time.monotonic() - start_time
         self._timeout_s = min(MAX_TIMEOUT_S, max(MIN_TIMEOUT_S, 4 * elapsed_s))
         if elapsed_s < MIN_TIMEOUT_S / 2:

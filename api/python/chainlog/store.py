@@ -1,9 +1,10 @@
+import ctypes
 import json
 import os
 import secrets
 import sqlite3
 from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
 from zlib import crc32
@@ -11,10 +12,13 @@ from zlib import crc32
 from .errors import ChainlogError
 from .event import Event, decode_event
 
+# Not a WAL, which SQLite ends at its first damaged frame without an error. A persistent journal
+# also keeps its blocks, and without secure_delete a deletion writes few pages to it.
 SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;
-PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
+PRAGMA journal_mode = PERSIST;
+PRAGMA secure_delete = OFF;
 CREATE TABLE IF NOT EXISTS outbox (topic TEXT, client_id TEXT, last_request_id INTEGER);
 CREATE TABLE IF NOT EXISTS events (
     request_id INTEGER PRIMARY KEY, line BLOB, checksum INTEGER, error_code TEXT, message TEXT);
@@ -23,6 +27,8 @@ CREATE INDEX IF NOT EXISTS events_by_error ON events (error_code);
 # A file that returns from a backup must not repeat the ids that were sent after the backup.
 MAX_REQUEST_ID_GAP = 2**36
 MAX_BATCH_EVENT_COUNT = 10_000
+# Holds the pages of the largest batch, so that sent events can be deleted from a full disk.
+JOURNAL_RESERVE_BYTES = 4 << 20
 
 
 @dataclass(frozen=True)
@@ -56,6 +62,7 @@ class EventStore:
                 raise ValueError(f"path={path} has topic={owner[0]!r} client_id={owner[1]!r}")
             self._last_request_id: int = last_request_id + secrets.randbelow(MAX_REQUEST_ID_GAP)
             self._stored_bytes = self._query_number("SELECT sum(length(line)) FROM events")
+            self._reserve_journal()
         except BaseException:
             self._database.close()
             raise
@@ -76,7 +83,7 @@ class EventStore:
             for request_id, line, checksum in rows:
                 if not is_intact(request_id, line, checksum):
                     corrupt[request_id] = ChainlogError("CHECKSUM_MISMATCH", "the file is corrupt")
-                elif (max_bytes := max_bytes - len(line)) < 0 and lines:
+                elif (max_bytes := max_bytes - len(line) - len(b"\n")) < 0 and lines:
                     break
                 else:
                     lines[request_id] = line
@@ -87,6 +94,8 @@ class EventStore:
         with self._begin_transaction():
             for request_id in sent_ids:
                 self._delete_event(request_id)
+        # On a full disk, this needs the pages that the deletion has freed.
+        with self._begin_transaction():
             for request_id, error in refusals.items():
                 self._database.execute(
                     "UPDATE events SET error_code = ?, message = ? WHERE request_id = ?",
@@ -123,6 +132,19 @@ class EventStore:
 
     def close(self) -> None:
         self._database.close()
+
+    def leak_connection(self) -> None:
+        """For a forked child, in which closing would roll back the parent's transaction."""
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._database))
+
+    def _reserve_journal(self) -> None:
+        """SQLite ignores the bytes behind a zeroed header. A full disk keeps the present size."""
+        *_, database_path = self._database.execute("PRAGMA database_list").fetchone()
+        if not database_path:
+            return
+        with suppress(OSError), open(f"{database_path}-journal", "ab") as journal:
+            reserve_bytes = min(JOURNAL_RESERVE_BYTES, 4 * self._max_bytes)
+            journal.write(bytes(max(0, reserve_bytes - journal.tell())))
 
     @contextmanager
     def _begin_transaction(self) -> Iterator[None]:

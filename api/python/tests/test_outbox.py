@@ -1,5 +1,6 @@
 """PythonClientIT runs these against a secured cluster, which it describes in the environment."""
 
+import json
 import os
 import shutil
 import signal
@@ -8,12 +9,16 @@ import ssl
 import subprocess
 import sys
 import tempfile
+import threading
 import unittest
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from itertools import islice, takewhile
 from pathlib import Path
 
 from chainlog import ChainlogError, Cluster, Event, Outbox, follow_log
+from chainlog.sender import MAX_BATCH_BYTES
+from chainlog.store import EventStore
 
 URLS = os.environ["TEST_URLS"].split(",")
 NODE_PIDS = [int(pid) for pid in os.environ["TEST_NODE_PIDS"].split(",")]
@@ -30,6 +35,26 @@ outbox = Outbox(CLUSTER, sys.argv[1], topic="default", client_id=sys.argv[2])
 for index in itertools.count(int(sys.argv[3])):
     outbox.enqueue_event(Event(b"%d" % index, log=0))
     print(index, flush=True)
+"""
+
+OFFLINE_DEVICE_PROGRAM = """
+from test_outbox import *
+outbox = Outbox(UNAUTHORIZED_CLUSTER, sys.argv[1], topic="default", client_id=sys.argv[2])
+for index in range(3):
+    outbox.enqueue_event(Event(b"event-%d" % index, log=0))
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+FORKING_DEVICE_PROGRAM = """
+from test_outbox import *
+with Outbox(UNAUTHORIZED_CLUSTER, sys.argv[1], topic="default", client_id=sys.argv[2]) as outbox:
+    outbox.enqueue_event(Event(b"before", log=0))
+    if os.fork() == 0:
+        outbox.enqueue_event(Event(b"child", log=0))
+        sys.exit()
+    os.wait()
+    outbox.enqueue_event(Event(b"after", log=0))
+    os.kill(os.getpid(), signal.SIGKILL)
 """
 
 
@@ -51,6 +76,19 @@ class OutboxTest(unittest.TestCase):
 
     def open_outbox(self, cluster=CLUSTER, **options):
         return Outbox(cluster, self.path, topic="default", client_id=self.client_id, **options)
+
+    def start_server(self, handler_type):
+        server = HTTPServer(("127.0.0.1", 0), handler_type)
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return Cluster([f"http://127.0.0.1:{server.server_port}"])
+
+    def is_pending(self, outbox):
+        with suppress(TimeoutError):
+            outbox.wait_until_sent(0.05)
+            return False
+        return True
 
     def follow_own_entries(self, log=0):
         entries = follow_log(CLUSTER, "default", log)
@@ -154,6 +192,103 @@ class OutboxTest(unittest.TestCase):
             outbox.discard_event(outbox.list_undeliverable_events()[0].request_id)
 
         self.assertEqual(self.read_payloads(), [b"intact"])
+
+    def test_reports_a_corrupt_event_of_a_killed_device(self):
+        arguments = [OFFLINE_DEVICE_PROGRAM, self.path, self.client_id]
+        subprocess.run([sys.executable, "-B", "-c", *arguments], check=False)
+        for path in self.path.parent.iterdir():
+            path.write_bytes(path.read_bytes().replace(b"event-1", b"evenu-1"))
+        with self.open_outbox() as outbox:
+            with self.assertRaisesRegex(ChainlogError, "CHECKSUM_MISMATCH"):
+                outbox.wait_until_sent(TIMEOUT_S)
+            outbox.discard_event(outbox.list_undeliverable_events()[0].request_id)
+
+        self.assertEqual(self.read_payloads(), [b"event-0", b"event-2"])
+
+    def test_opens_the_files_of_a_killed_device_of_release_1_2(self):
+        self.client_id = "truck-1.2.0"
+        shutil.copytree(
+            Path(__file__).with_name("outbox-1.2.0"), self.path.parent, dirs_exist_ok=True
+        )
+
+        self.assertEqual(self.read_payloads(), [b"event-0", b"event-1", b"event-2"])
+
+    def test_refuses_a_forked_child_and_keeps_the_events_of_its_parent(self):
+        arguments = [FORKING_DEVICE_PROGRAM, self.path, self.client_id]
+        device = subprocess.run([sys.executable, "-B", "-c", *arguments], capture_output=True)
+
+        self.assertIn(b"ProgrammingError: the outbox was opened by pid=", device.stderr)
+        self.assertEqual(self.read_payloads(), [b"before", b"after"])
+
+    def test_deletes_a_batch_without_growing_its_files(self):
+        store = EventStore(self.path, "default", self.client_id, max_bytes=1 << 30)
+        self.addCleanup(store.close)
+        for _ in range(30):
+            store.add_events([{"payload": "x" * 1000, "log": 0}] * 100)
+        sizes = {path: path.stat().st_size for path in self.path.parent.iterdir()}
+
+        while lines := store.read_batch(MAX_BATCH_BYTES):
+            store.record_results(list(lines), {})
+
+        self.assertEqual({path: path.stat().st_size for path in self.path.parent.iterdir()}, sizes)
+
+    def test_passes_an_event_whose_escapes_would_exceed_a_request(self):
+        with self.open_outbox() as outbox:
+            outbox.enqueue_events([Event(b'"' * (4 << 20), log=0), Event(b"next", log=0)])
+            with self.assertRaisesRegex(ChainlogError, "PAYLOAD_TOO_LARGE"):
+                outbox.wait_until_sent(TIMEOUT_S)
+
+        self.assertEqual(next(self.follow_own_entries()).payload, b"next")
+
+    def test_reader_reconnects_when_the_credential_of_its_stream_expires(self):
+        expiry = b'{"error":"UNAUTHENTICATED","message":"expired","retryable":false}\n'
+        statuses = [200, 401]
+
+        class ExpiringHandler(BaseHTTPRequestHandler):
+            def do_GET(self):
+                self.send_response(statuses.pop(0))
+                self.end_headers()
+                self.wfile.write(expiry)
+
+        with self.assertRaisesRegex(ChainlogError, "UNAUTHENTICATED"):
+            next(follow_log(self.start_server(ExpiringHandler), "default", 0))
+
+        self.assertEqual(statuses, [])
+
+    def test_sends_a_backlog_through_a_proxy_that_limits_bodies(self):
+        request_ids = []
+
+        class LimitingHandler(BaseHTTPRequestHandler):
+            def do_POST(self):
+                body = self.rfile.read(int(self.headers["Content-Length"]))
+                self.send_response(413 if len(body) > 50_000 else 200)
+                self.end_headers()
+                if len(body) > 50_000:
+                    self.wfile.write(b"<html>Request Entity Too Large</html>")
+                    return
+                for line in body.split(b"\n"):
+                    request_ids.append(json.loads(line)["request_id"])
+                    result = {"request_id": request_ids[-1], "status": "acknowledged", "offset": 0}
+                    self.wfile.write(json.dumps(result).encode() + b"\n")
+
+        with self.open_outbox(self.start_server(LimitingHandler)) as outbox:
+            expected_ids = outbox.enqueue_events([Event(b"x" * 1000, log=0)] * 300)
+            outbox.wait_until_sent(TIMEOUT_S)
+
+        self.assertEqual(request_ids, expected_ids)
+
+    def test_reads_the_authorities_for_each_connection(self):
+        ca_path = Path(shutil.copy(CA_FILE, self.path.with_name("ca.crt")))
+        cluster = Cluster(URLS, credential=CREDENTIAL, ca_file=ca_path)
+        ca_path.unlink()
+        with self.open_outbox(cluster) as outbox:
+            outbox.enqueue_event(Event(b"sent", log=0))
+            with self.assertLogs("chainlog") as logs:
+                while not logs.output and self.is_pending(outbox):
+                    pass
+            self.assertIn("FileNotFoundError", logs.output[0])
+            shutil.copy(CA_FILE, ca_path)
+            outbox.wait_until_sent(TIMEOUT_S)
 
     def test_waits_for_a_renewed_credential(self):
         credentials = iter(["invalid"] * 3)
