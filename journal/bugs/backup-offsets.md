@@ -11,3 +11,4 @@
 - **Open:** A restore without the option. Stop a cluster and copy its disks. In one run nothing else happens. In another it runs, acknowledges entries, and returns to the copy. Both start
   on equal disks at an equal time. The first must leave no gap and the second must leave one, so no fix exists. New files do not help, because a moved cluster has them too.
   The adoption's preview names the option if every node has restarted. `BackupOffsetsTest.assignsNoOffsetAgainAfterARestoreThatNobodyDeclares` is the expected failure.
+- **Later:** [undeclared-restore](undeclared-restore.md) narrows the open case, and replaces that test.

@@ -132,7 +132,7 @@ class AdminConditionTest {
   void refusesRevisionFromBeforeAdoption() {
     cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
     cluster.runFor(5000);
-    cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false));
+    cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false, false, true));
     cluster.waitUntilWhole(10_000);
 
     cluster.assertRefusal(
@@ -211,7 +211,7 @@ class AdminConditionTest {
     cluster.runFor(5000);
     cluster.sendAdmin(new AdminRequest.DeclareNodeLost("n2", false));
 
-    var adoption = new AdminRequest.AdoptNodeState(List.of(), false);
+    var adoption = new AdminRequest.AdoptNodeState(List.of(), false, false, true);
     cluster.assertRefusal(cluster.sendAdmin(adoption, previewCondition), "DeclareNodeLost");
     assertThat(cluster.sendAdmin(adoption, createCurrentCondition()))
         .isInstanceOf(AdminResponse.Result.class);
@@ -240,7 +240,7 @@ class AdminConditionTest {
     wiped.nodes.forEach(ModelNode::startProcess);
     wiped.runFor(3000);
 
-    wiped.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false));
+    wiped.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false, false, true));
 
     var history = (AdminResponse.History) wiped.sendAdmin(new AdminRequest.GetHistory());
     assertThat(history.changes())

@@ -40,7 +40,7 @@ class BackupOffsetsTest {
 
   private void startFromBackup(List<NodeBackup> backup) {
     cluster.core.handleLeadershipLoss();
-    for (ModelNode node : cluster.nodes) {
+    for (ModelNode node : cluster.nodes.subList(0, backup.size())) {
       NodeBackup saved = backup.get(cluster.nodes.indexOf(node));
       node.killProcess();
       node.catalog = saved.catalog();
@@ -55,7 +55,9 @@ class BackupOffsetsTest {
   /** Returns the offset at which log 0 continues. */
   private long restoreBackup(List<NodeBackup> backup, boolean fromBackup) {
     startFromBackup(backup);
-    assertThat(cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false, fromBackup)))
+    assertThat(
+            cluster.sendAdmin(
+                new AdminRequest.AdoptNodeState(List.of(), false, fromBackup, !fromBackup)))
         .isInstanceOf(AdminResponse.Result.class);
     cluster.waitUntilWhole(10_000);
     return cluster.nodes.getFirst().catalog.catalog().losses().stream()
@@ -192,15 +194,70 @@ class BackupOffsetsTest {
 
   /** The disks equal those of a cluster that has assigned nothing since, and must leave no gap. */
   @Test
-  @ExpectedFailure(bug = "backup-offsets", message = "next offset after an undeclared restore")
-  void assignsNoOffsetAgainAfterARestoreThatNobodyDeclares() {
-    List<NodeBackup> backup = createBackup();
+  void refusesAdoptionOfRestartedReplicasWithoutStatement() {
+    startFromBackup(createBackup());
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false)), "--current-disks");
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false, true, true)),
+        "not both");
+  }
+
+  @Test
+  void requiresStatementAlthoughANodeWithoutReplicasHasKeptRunning() {
+    cluster.addNode();
+    startFromBackup(createBackup().subList(0, 3));
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false)), "--current-disks");
+  }
+
+  private void restartWholeCluster(byte[] snapshot, List<ModelNode> copiedNodes) {
+    cluster.core.handleLeadershipLoss();
+    cluster.nodes.forEach(ModelNode::shutDownProcess);
+    copiedNodes.forEach(node -> node.directoryFingerprint++);
+    cluster.restartControllers(snapshot);
+    cluster.nodes.forEach(ModelNode::startProcess);
+    cluster.runFor(5000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForStatementIfAllMembersStartOnCopiedFiles(boolean fromBackup) {
+    restartWholeCluster(cluster.core.createSnapshot(), cluster.nodes);
+    cluster.replaceLeader(cluster.core.createSnapshot());
+    cluster.runFor(5000);
+    assertThat(cluster.getStatus().halt()).contains("--from-backup", "log resume --all");
+
+    cluster.sendAdmin(
+        fromBackup
+            ? new AdminRequest.AdoptNodeState(List.of(), false, true, false)
+            : new AdminRequest.ResumeAllLogs(false));
+    cluster.waitUntilWhole(10_000);
+
+    assertThat(cluster.nodes.getFirst().catalog.catalog().losses())
+        .filteredOn(loss -> loss.gapEndOffset() > 0)
+        .hasSize(fromBackup ? 1 : 0);
+  }
+
+  @Test
+  void resumesWithoutStatementIfOneMemberHasItsOriginalFiles() {
+    restartWholeCluster(cluster.core.createSnapshot(), cluster.nodes.subList(0, 2));
+    assertThat(cluster.getStatus().whole()).isTrue();
+  }
+
+  /** Snapshots of block devices keep the files' identity, so this equals a stop and a start. */
+  @Test
+  @ExpectedFailure(bug = "backup-offsets", message = "log after an undeclared restore")
+  void assignsNoOffsetAgainAfterAllDisksReturnToBlockSnapshots() {
+    byte[] snapshot = cluster.core.createSnapshot();
+    LogPosition position = cluster.getMember(0).replicas.get(0).position;
     cluster.endOffset = 5000;
     cluster.runFor(2000);
     cluster.endOffset = 1000;
+    cluster.nodes.forEach(node -> node.replicas.get(0).position = position);
 
-    assertThat(restoreBackup(backup, false))
-        .as("next offset after an undeclared restore")
-        .isGreaterThanOrEqualTo(5000);
+    restartWholeCluster(snapshot, List.of());
+
+    assertThat(cluster.getStatus().whole()).as("log after an undeclared restore").isFalse();
   }
 }

@@ -111,8 +111,7 @@ class DataDirectoryTest {
     original.cutOffFromController = false;
     original.directoryFingerprint = copy.directoryFingerprint;
     original.startProcess();
-    cluster.waitUntil(10_000, () -> original.tableVersion > 0);
-    resumeWaitingLog(cluster);
+    resumeCopiedCluster(cluster);
   }
 
   @Test
@@ -158,10 +157,16 @@ class DataDirectoryTest {
     cluster.nodes.forEach(node -> node.directoryFingerprint++);
 
     cluster.nodes.forEach(ModelNode::startProcess);
-    cluster.runFor(5000);
+    resumeCopiedCluster(cluster);
 
     assertThat(cluster.nodes).allMatch(node -> node.tableVersion > 0);
-    resumeWaitingLog(cluster);
+  }
+
+  private static void resumeCopiedCluster(ModelCluster cluster) {
+    cluster.runFor(5000);
+    assertThat(cluster.getStatus().halt()).contains("are copies");
+    cluster.sendAdmin(new AdminRequest.ResumeAllLogs(false));
+    cluster.waitUntilWhole(5000);
   }
 
   /** Only a running node relays {@code declare-lost}. */

@@ -11,7 +11,6 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
-import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -21,7 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restart of all controllers while a minority of the nodes is down. */
 class PartialResumptionTest {
-  private static final AdminRequest ADOPT = new AdminRequest.AdoptNodeState(List.of(), false);
+  private static final AdminRequest ADOPT =
+      new AdminRequest.AdoptNodeState(List.of(), false, false, /* currentDisks= */ true);
 
   private ModelCluster cluster = ModelCluster.startCluster(5, 1, 0);
   private final ModelNode head = cluster.getMember(0);
@@ -46,6 +46,19 @@ class PartialResumptionTest {
         .filter(node -> !deadNodes.contains(node))
         .forEach(ModelNode::startProcess);
     cluster.runFor(5000);
+  }
+
+  private void restartOnlyControllers(List<ModelNode> deadNodes) {
+    cluster.core.handleLeadershipLoss();
+    deadNodes.forEach(ModelNode::killProcess);
+    cluster.restartControllers(cluster.core.createSnapshot());
+    cluster.runFor(5000);
+  }
+
+  private void resumeAllLogs() {
+    assertThat(cluster.sendAdmin(new AdminRequest.ResumeAllLogs(false)))
+        .isInstanceOf(AdminResponse.Result.class);
+    cluster.waitUntilWhole(10_000);
   }
 
   private void assertLogIsFrozen(ModelNode awaitedNode) {
@@ -73,8 +86,13 @@ class PartialResumptionTest {
   }
 
   @Test
-  void resumesWithoutNodesOutsideChainThatDieInPowerLoss() {
+  void resumesOnRequestWithoutNodesOutsideChainThatDieInPowerLoss() {
     cutPower(spares);
+    assertThat(cluster.getStatus().halt()).contains(spares.getFirst().id).endsWith("resume --all");
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.CreateTopic("later", 1, 3, 2, 0, 0)), "resume --all");
+
+    resumeAllLogs();
 
     assertThat(cluster.getStatus().whole()).isTrue();
   }
@@ -85,7 +103,7 @@ class PartialResumptionTest {
     cluster.waitUntilWhole(10_000);
     cluster.runFor(1000);
 
-    cutPower(List.of(head));
+    restartOnlyControllers(List.of(head));
 
     assertThat(cluster.getStatus().whole()).isTrue();
   }
@@ -126,7 +144,7 @@ class PartialResumptionTest {
 
   @Test
   void resumesLogOnceItsMemberReturnsWhileAnotherNodeStaysDown() {
-    cutPower(List.of(tail, spares.getFirst()));
+    restartOnlyControllers(List.of(tail, spares.getFirst()));
     cluster.replaceLeader(cluster.core.createSnapshot());
     cluster.runFor(3000);
     assertLogIsFrozen(tail);
@@ -145,7 +163,11 @@ class PartialResumptionTest {
     } else {
       tail.replicas.get(0).damagedSuffix = true;
     }
-    restartFromSnapshot(backup, List.of(spares.getFirst()));
+    tail.killProcess();
+    spares.getFirst().killProcess();
+    cluster.restartControllers(backup);
+    tail.startProcess();
+    cluster.runFor(5000);
     assertLogIsFrozen(spares.getFirst());
 
     spares.getFirst().startProcess();
@@ -157,7 +179,7 @@ class PartialResumptionTest {
   @ValueSource(strings = {"return", "request", "restart"})
   void suspendsAgeLimitAfterLongWaitOfLog(String endOfWait) {
     cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, 24_000, false));
-    cutPower(List.of(tail));
+    restartOnlyControllers(List.of(tail));
     cluster.runFor(20_000);
     assertThat(cluster.listTopics().getFirst().hasActiveAgeLimit()).isTrue();
     List.of(head, middle, tail).forEach(node -> node.replicas.get(0).retentionOffset = 1000);
@@ -177,7 +199,7 @@ class PartialResumptionTest {
   @Test
   void keepsAgeLimitOfLogThatHasNotWaited() {
     cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, 24_000, false));
-    cutPower(spares);
+    restartOnlyControllers(spares);
     cluster.runFor(20_000);
 
     spares.forEach(ModelNode::startProcess);
@@ -188,7 +210,7 @@ class PartialResumptionTest {
 
   @Test
   void refusesChangesOfUnverifiedLog() {
-    cutPower(List.of(tail));
+    restartOnlyControllers(List.of(tail));
 
     for (AdminRequest request :
         List.of(
@@ -198,8 +220,9 @@ class PartialResumptionTest {
     }
   }
 
-  @Test
-  void resumesLogsOfDeadThirdWithOneRequest() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesLogsOfDeadThirdWithOneRequest(boolean restartsNodes) {
     cluster = ModelCluster.startCluster(30, 8, 0);
     List<ModelNode> deadNodes =
         cluster.getStatus().logs().stream()
@@ -209,11 +232,19 @@ class PartialResumptionTest {
             .toList();
     assertThat(deadNodes).hasSize(10).doesNotHaveDuplicates();
 
-    cutPower(deadNodes);
+    if (restartsNodes) {
+      cutPower(deadNodes);
+    } else {
+      restartOnlyControllers(deadNodes);
+    }
     assertThat(cluster.getStatus().logs())
-        .allMatch(log -> (log.state() == LogStatus.State.WHOLE) == (log.log() < 3));
+        .allMatch(
+            log -> (log.state() == LogStatus.State.WHOLE) == (!restartsNodes && log.log() < 3));
     assertThat(cluster.getStatus().warnings())
-        .anyMatch(text -> text.startsWith("5 logs wait") && text.endsWith("log resume --all"));
+        .anyMatch(
+            text ->
+                text.startsWith(restartsNodes ? "8 logs wait" : "5 logs wait")
+                    && text.endsWith("log resume --all"));
 
     assertThat(cluster.sendAdmin(new AdminRequest.ResumeAllLogs(false)))
         .isInstanceOf(AdminResponse.Result.class);
@@ -358,10 +389,10 @@ class PartialResumptionTest {
   }
 
   /**
-   * The running disks equal those of {@link #resumesWithoutNodesOutsideChainThatDieInPowerLoss}.
+   * The running disks equal those of {@link
+   * #resumesOnRequestWithoutNodesOutsideChainThatDieInPowerLoss}.
    */
   @Test
-  @ExpectedFailure(bug = "snapshot-and-dead-recruit", message = "log without its last member")
   void noticesRollbackOfAllRunningNodes() {
     head.killProcess();
     cluster.waitUntil(10_000, () -> !cluster.getMemberIds().contains(head.id));
@@ -371,6 +402,52 @@ class PartialResumptionTest {
     rollBackWithMembers(List.of(middle, tail), cluster.getMember(2));
 
     assertThat(cluster.getStatus().whole()).as("log without its last member").isFalse();
+  }
+
+  /** Returns the recruit, which is down and alone has the offsets from 1000 on. */
+  private ModelNode rollBackAllButRecruit() {
+    head.killProcess();
+    cluster.waitUntil(10_000, () -> !cluster.getMemberIds().contains(head.id));
+    cluster.waitUntilWhole(10_000);
+    ModelNode recruit = cluster.getMember(2);
+    cluster.endOffset = 1010;
+    cluster.runFor(100);
+    recruit.replicas.get(0).commitLag = 10;
+    cluster.endOffset = 1000;
+    cluster.getSpare().catalog = backupCatalogs.get(cluster.getSpare());
+    rollBackWithMembers(List.of(middle, tail), recruit);
+    return recruit;
+  }
+
+  @Test
+  void adoptsEntriesOfRecruitThatReturnsAfterRollbackOfAllOtherNodes() {
+    ModelNode recruit = rollBackAllButRecruit();
+    recruit.startProcess();
+    cluster.runFor(2000);
+
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+
+    assertThat(cluster.getChanges()).anyMatch(change -> change.reason().contains("offset 1010"));
+  }
+
+  /** Its stored commit offset lags, so no comparison on the node would keep its entries. */
+  @Test
+  void keepsReplicaThatDisprovesTheOperatorsStatementAsDiverged() {
+    ModelNode recruit = rollBackAllButRecruit();
+    resumeAllLogs();
+    recruit.startProcess();
+    cluster.runFor(2000);
+
+    cluster.sendAdmin(ADOPT);
+    cluster.waitUntilWhole(10_000);
+    cluster.runFor(90_000);
+
+    assertThat(recruit.replicas).containsKey(0);
+    assertThat(cluster.getLog().otherReplicas())
+        .filteredOn(replica -> replica.state() == LogStatus.ReplicaState.DIVERGED)
+        .extracting(LogStatus.Replica::node)
+        .containsExactly(recruit.id);
   }
 
   private ModelNode waitForStandby() {
@@ -415,7 +492,7 @@ class PartialResumptionTest {
     ModelNode standby = waitForStandby();
 
     cutPower(List.of(standby));
-    assertLogIsFrozen(standby);
+    assertThat(cluster.getStatus().halt()).contains(standby.id);
 
     cluster.sendAdmin(new AdminRequest.ResumeAllLogs(false));
     cluster.waitUntilWhole(3000);

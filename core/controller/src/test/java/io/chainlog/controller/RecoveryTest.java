@@ -136,7 +136,7 @@ class RecoveryTest {
     cluster.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
     List.of(middle, tail).forEach(ModelNode::startProcess);
     cluster.runFor(5000);
-    cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false));
+    cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false, false, true));
     if (rebuiltCommitOffset > cluster.endOffset) {
       assertWaiting("accept-data-loss");
     } else {
@@ -466,7 +466,7 @@ class RecoveryTest {
     cluster.replaceLeader(cluster.core.createSnapshot());
     cluster.nodes.forEach(ModelNode::startProcess);
     cluster.runFor(3000);
-    assertThat(cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false)))
+    assertThat(cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false, false, true)))
         .isInstanceOf(AdminResponse.Result.class);
     cluster.endOffset = 2000;
     cluster.waitUntilWhole(20_000);

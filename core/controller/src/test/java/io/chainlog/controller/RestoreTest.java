@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Test;
 
 /** Controllers whose table is, or may be, older than the nodes' state. */
 class RestoreTest {
-  private static final AdminRequest ADOPT = new AdminRequest.AdoptNodeState(List.of(), false);
+  private static final AdminRequest ADOPT =
+      new AdminRequest.AdoptNodeState(List.of(), false, false, /* currentDisks= */ true);
 
   private final ModelCluster cluster = ModelCluster.startCluster(4, 1, 0);
   private final ModelNode head = cluster.getMember(0);
@@ -435,7 +436,7 @@ class RestoreTest {
     assertRefusal(ADOPT, "the nodes [" + spare.id + " at ");
 
     assertRefusal(new AdminRequest.AdoptNodeState(List.of("unknown"), false), "unknown");
-    cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(spare.id), false));
+    cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(spare.id), false, false, true));
     assertThat(cluster.listTopics()).isEmpty();
   }
 
@@ -852,7 +853,7 @@ class RestoreTest {
     loseControllerDisks();
     cluster.runFor(5000);
     var preview = new AdminRequest.AdoptNodeState(List.of(), true);
-    var confirmation = new AdminRequest.AdoptNodeState(List.of(), false);
+    var confirmation = new AdminRequest.AdoptNodeState(List.of(), false, false, true);
     AdminCondition beforePreview = createCurrentCondition();
     assertThat(cluster.sendAdmin(preview)).isInstanceOf(AdminResponse.Result.class);
     AdminCondition afterPreview = createCurrentCondition();
@@ -877,7 +878,9 @@ class RestoreTest {
     AdminCondition condition = createCurrentCondition();
     cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), true));
 
-    assertThat(cluster.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false), condition))
+    assertThat(
+            cluster.sendAdmin(
+                new AdminRequest.AdoptNodeState(List.of(), false, false, true), condition))
         .isInstanceOf(AdminResponse.Result.class);
   }
 
@@ -923,7 +926,7 @@ class RestoreTest {
 
     assertRefusal(ADOPT, "a history that the cluster has left");
     assertRefusal(
-        new AdminRequest.AdoptNodeState(List.of(spare.id), false),
+        new AdminRequest.AdoptNodeState(List.of(spare.id), false, false, true),
         "a history that the cluster has left");
   }
 
@@ -935,7 +938,9 @@ class RestoreTest {
     cluster.runFor(5000);
     List<String> nodeIds = cluster.nodes.stream().map(node -> node.id).toList();
 
-    assertRefusal(new AdminRequest.AdoptNodeState(nodeIds, false), "exists in the other history");
+    assertRefusal(
+        new AdminRequest.AdoptNodeState(nodeIds, false, false, true),
+        "exists in the other history");
   }
 
   /** The members are as release 1.0.0 left them, without catalogs. */

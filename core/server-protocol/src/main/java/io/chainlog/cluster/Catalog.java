@@ -12,6 +12,8 @@ import java.util.List;
  * @param baseEpoch the highest epoch that an adoption or a cold start has skipped
  * @param clusterVersion the committed version, as of {@link ClusterVersion#encodeField}
  * @param minFirstOffset no topic that is created from now on starts below it
+ * @param lostDisks the directories that {@code nodes} no longer lists, and that a log still needed
+ *     when the catalog last changed
  */
 public record Catalog(
     long topicGeneration,
@@ -24,7 +26,8 @@ public record Catalog(
     long baseEpoch,
     @SinceVersion(ClusterVersion.RELEASE_1_2) int clusterVersion,
     @SinceVersion(ClusterVersion.RELEASE_1_2) List<Quota> quotas,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) long minFirstOffset) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) long minFirstOffset,
+    @SinceVersion(ClusterVersion.RELEASE_1_3) List<LostDisks> lostDisks) {
 
   public int getClusterVersion() {
     return ClusterVersion.decodeField(clusterVersion);
@@ -47,6 +50,9 @@ public record Catalog(
       List<Long> removedStorageIds,
       long abandonedEpoch,
       @SinceVersion(ClusterVersion.RELEASE_1_2) String site) {}
+
+  /** Of the members of {@code epoch}, {@code diskCount} were removed or have new directories. */
+  public record LostDisks(int logId, long epoch, int diskCount) {}
 
   /**
    * The log resumed at {@code resumePosition} in {@code epoch}, without later entries and {@code

@@ -60,9 +60,13 @@ public record NodeDescriptor(
 
   /** Returns whether nothing shows that {@code other} has another address or data directory. */
   public boolean sharesAddressAndDirectory(NodeDescriptor other) {
-    return sharesAddress(other)
-        && (directoryFingerprint == other.directoryFingerprint
-            || directoryFingerprint == 0
-            || other.directoryFingerprint == 0);
+    return sharesAddress(other) && sharesDirectory(other);
+  }
+
+  /** Returns whether nothing shows that {@code other} runs on other files. */
+  public boolean sharesDirectory(NodeDescriptor other) {
+    return directoryFingerprint == other.directoryFingerprint
+        || directoryFingerprint == 0
+        || other.directoryFingerprint == 0;
   }
 }

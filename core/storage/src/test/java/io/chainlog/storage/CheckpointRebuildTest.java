@@ -251,7 +251,8 @@ final class CheckpointRebuildTest {
             0,
             0,
             List.of(),
-            0);
+            0,
+            List.of());
     Files.write(
         directory.resolve(CatalogRecord.FILE_NAME),
         CatalogRecord.encodeRecord(

@@ -96,7 +96,8 @@ final class TestController extends ScriptedController {
                       0,
                       clusterVersion,
                       List.of(),
-                      0));
+                      0,
+                      List.of()));
       message =
           new ControlMessage.PollResponse(
               new PollReply.Accepted(

@@ -42,8 +42,8 @@ public final class ControllerRestartCheck {
   }
 
   /**
-   * Requires that a log without a dead member or standby acknowledges again without an operator,
-   * and every other log with a surviving member after one request.
+   * Requires that every log with a surviving member acknowledges again after one request. If the
+   * other nodes have kept running, a log without a dead member or standby needs none.
    */
   public void checkDeadNodesStopOnlyTheirLogs() {
     List<SimulatedNode> deadNodes = drawMinority(loop.getRandom().nextInt(1, 3));
@@ -62,7 +62,8 @@ public final class ControllerRestartCheck {
     deadNodes.forEach(SimulatedNode::losePower);
     loop.writeTrace(() -> "FAULT restart of the controllers without " + deadNodes);
     consensus.getControllers().forEach(controller -> controller.crashProcess(true));
-    if (loop.drawChance(0.7)) {
+    boolean restartsNodes = loop.drawChance(0.7);
+    if (restartsNodes) {
       cluster.getNodes().forEach(SimulatedNode::losePower);
     }
     loop.runFor(EventLoop.convertMillis(loop.drawLogUniform(1, 5_000)));
@@ -72,7 +73,13 @@ public final class ControllerRestartCheck {
         IntStream.range(0, members.size())
             .filter(index -> Collections.disjoint(members.get(index), deadNodes))
             .filter(index -> Collections.disjoint(learnerIds.get(index), deadNodeIds));
-    requireAcknowledgements("independent", independentLogs, deadNodes);
+    if (restartsNodes) {
+      new RecoveryCheck(cluster, operator, deadNodes, TIMEOUT_NANOS)
+          .waitUntil(
+              operator::isResumptionAdvised, () -> "status names no resumption: " + operator);
+    } else {
+      requireAcknowledgements("independent", independentLogs, deadNodes);
+    }
     new RecoveryCheck(cluster, operator, deadNodes, TIMEOUT_NANOS).runFor(SETTLING_NANOS);
     operator.sendRequest(new AdminRequest.ResumeAllLogs(false));
     var survivingLogs =

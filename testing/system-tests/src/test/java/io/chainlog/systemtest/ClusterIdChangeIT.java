@@ -36,7 +36,10 @@ final class ClusterIdChangeIT {
 
       cluster.getNodes().stream().skip(1).forEach(LocalProcess::startProcess);
       createWait("the adoption")
-          .until(() -> cli.runCommand("controller adopt-node-state --yes").status() == 0);
+          .until(
+              () ->
+                  cli.runCommand("controller adopt-node-state --current-disks --yes").status()
+                      == 0);
 
       waitForStatusCode(emptyNode, LATEST_PATH, 200);
     }

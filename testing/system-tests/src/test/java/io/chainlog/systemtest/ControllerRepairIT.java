@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The runbook's procedures for lost controllers, under load. */
 final class ControllerRepairIT {
-  private static final String ADOPT_COMMAND = "controller adopt-node-state --yes";
+  private static final String ADOPT_COMMAND = "controller adopt-node-state --current-disks --yes";
 
   @TempDir Path directory;
   private LocalCluster cluster;

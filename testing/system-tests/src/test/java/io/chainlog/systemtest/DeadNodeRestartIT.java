@@ -37,31 +37,20 @@ final class DeadNodeRestartIT {
   }
 
   @Test
-  void waitsOnlyForDeadMemberAndResumesWithoutDeclaringItLost() {
+  void resumesOnRequestWithoutDeclaringDeadNodesLost() {
     Cli cli = Cli.createCli(cluster);
     List<LocalProcess> chain = fetchWholeChain(cluster);
     LocalProcess spare =
         cluster.getNodes().stream().filter(node -> !chain.contains(node)).findAny().orElseThrow();
-    // Once it is dead, no further epoch can make it a member.
-    spare.killProcess();
-    createWait("the dead node is not the log's standby")
-        .until(
-            () ->
-                cluster.fetchStatus().logs().getFirst().otherReplicas().stream()
-                    .noneMatch(replica -> replica.node().equals(spare.getId())));
-    fetchWholeChain(cluster);
-    restartWithout(List.of(spare));
-    load.waitForProgress();
-
-    LocalProcess member = fetchWholeChain(cluster).getFirst();
+    LocalProcess member = chain.getFirst();
     restartWithout(List.of(spare, member));
     createWait("status names the member and the command")
         .untilAsserted(
             () ->
                 cli.runCommand("cluster status")
-                    .assertFailure(member.getId() + " may know a later epoch", "log resume"));
+                    .assertFailure(member.getId(), spare.getId(), "log resume --all"));
     cli.runCommand("log resume").assertFailure("--log", "--all");
-    assertThat(cli.runCommand("log resume --log 0").assertSuccess().toString())
+    assertThat(cli.runCommand("log resume --all").assertSuccess().toString())
         .contains("resumes from", "Preview only");
     cli.runCommand("log resume --all --yes").assertSuccess();
     load.waitForProgress();

@@ -53,6 +53,10 @@ final class ReleasedFormatsIT {
     try (var cluster =
         LocalCluster.startCluster(createOptions(directory, 1, 2).setControllerCount(1).build())) {
       Cli cli = Cli.createCli(cluster);
+      // From cluster version 4 on, unpacked directories need the statement that they are no backup.
+      if (!cluster.fetchStatus().halt().isEmpty()) {
+        cli.runCommand("log resume --all --yes").assertSuccess();
+      }
       assertStoredOutput(cli, "topic list --json", "topics.json");
       assertStoredOutput(cli, "read --log 0 --json", "log-0.json");
       assertStoredOutput(cli, "read --log 1 --json", "log-1.json");

@@ -48,7 +48,10 @@ final class ClusterWaiter {
     waitForStatus(
         status -> {
           if (status.logs().stream()
-              .anyMatch(log -> log.topic().equals(LocalCluster.DEFAULT_TOPIC))) {
+              .anyMatch(
+                  log ->
+                      log.topic().equals(LocalCluster.DEFAULT_TOPIC)
+                          || LocalCluster.awaitsOperator(log))) {
             return Optional.empty();
           }
           long upCount =

@@ -351,7 +351,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns whether only an operator's statement about a restarted disk ends the log's wait. */
   public static boolean awaitsOperator(LogStatus log) {
-    return log.waitReason().startsWith("only the restarted disk");
+    return log.waitReason().startsWith("only the restarted disk")
+        || log.resolution().startsWith("the data directories of");
   }
 
   /** Returns the address at which a node or a gateway serves Kafka clients, if it does. */

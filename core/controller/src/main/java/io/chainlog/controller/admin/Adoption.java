@@ -11,6 +11,7 @@ import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeView;
@@ -60,7 +61,7 @@ public final class Adoption {
   private final StaleStateGuard guard;
   private final NodeObservations observations;
   private final Catalog catalog;
-  private final boolean isFromBackup;
+  private final AdminRequest.AdoptNodeState request;
 
   /** Each is live or lost. */
   private final List<NodeView> nodes;
@@ -71,18 +72,27 @@ public final class Adoption {
   /** The replicas that have been in an epoch, by log id. */
   private final Map<Integer, Map<NodeIdentity, ReplicaReport>> reports = new TreeMap<>();
 
+  /** By log id. */
+  private final Map<Integer, List<Catalog.LostDisks>> earlierLostDisks;
+
   private long knownEpoch;
   private long knownVersion;
 
   /** The data directories that the adoption gives up. */
   private int lostDiskCount;
 
-  Adoption(ClusterState state, StaleStateGuard guard, boolean isFromBackup, long nowMs) {
-    this.isFromBackup = isFromBackup;
+  /** The logs that only restarted disks have. */
+  private final List<String> restartedLogNames = new ArrayList<>();
+
+  Adoption(
+      ClusterState state, StaleStateGuard guard, AdminRequest.AdoptNodeState request, long nowMs) {
+    this.request = request;
     this.state = state;
     this.guard = guard;
     observations = guard.getObservations();
     catalog = observations.selectCatalog();
+    earlierLostDisks =
+        catalog.lostDisks().stream().collect(Collectors.groupingBy(Catalog.LostDisks::logId));
     nodes = observations.viewNodes(nowMs);
     knownVersion = state.getTableVersion();
     knownEpoch = findHighestEpoch(state.createCatalog());
@@ -121,7 +131,7 @@ public final class Adoption {
    * Publishes the whole table again, because running nodes may hold any part of it from a lost
    * decision, and fences every log above the epochs that they know.
    */
-  AdminOutcome planAdoption(long clusterTimeMs, long leadershipId, boolean preview) {
+  AdminOutcome planAdoption(long clusterTimeMs, long leadershipId) {
     var merge = new TopicMerge(state, catalog, reports.keySet());
     RestoreRecord fork = HistoryFork.forkHistory(state, leadershipId, clusterTimeMs);
     long minFirstOffset = computeMinFirstOffset(merge, clusterTimeMs);
@@ -161,7 +171,36 @@ public final class Adoption {
           "The nodes' cluster version rises from %d to that of the controllers, %d. No server can return to an earlier release afterwards."
               .formatted(catalog.getClusterVersion(), state.getClusterVersion()));
     }
-    return AdminOutcome.createResult(preview, changes, effects);
+    checkDiskStatement();
+    return AdminOutcome.createResult(request.preview(), changes, effects);
+  }
+
+  /** Restarted disks look the same whether they are current or from a backup. */
+  private void checkDiskStatement() {
+    if (request.fromBackup() && request.currentDisks()) {
+      throw AdminException.rejectArgument("give either --from-backup or --current-disks, not both");
+    }
+    if (restartedLogNames.isEmpty() || request.fromBackup() || request.currentDisks()) {
+      return;
+    }
+    String subject =
+        "replicas of log %s%s have restarted"
+            .formatted(
+                restartedLogNames.getFirst(),
+                restartedLogNames.size() == 1
+                    ? ""
+                    : " and of %d other logs".formatted(restartedLogNames.size() - 1));
+    String choice =
+        "add --from-backup if their directories are from a backup or a snapshot, and --current-disks if they have all their synced writes";
+    if (state.getClusterVersion() < ClusterVersion.RELEASE_1_3) {
+      effects.add(
+          "All %s. If their directories are from a backup, add --from-backup, or later offsets are assigned again."
+              .formatted(subject));
+    } else if (request.preview()) {
+      effects.add("All %s. --yes requires a statement: %s.".formatted(subject, choice));
+    } else {
+      throw AdminException.rejectState("all %s; %s".formatted(subject, choice));
+    }
   }
 
   private long getLastRestoreOffset() {
@@ -170,11 +209,7 @@ public final class Adoption {
 
   private long computeMinFirstOffset(TopicMerge merge, long clusterTimeMs) {
     long lastOffset = getLastRestoreOffset();
-    if (!isFromBackup) {
-      if (nodes.stream().noneMatch(node -> node.hasTable(1))) {
-        effects.add(
-            "Every node has restarted. If their directories are from a backup, add --from-backup, or later offsets are assigned again.");
-      }
+    if (!request.fromBackup()) {
       return lastOffset;
     }
     if (state.getClusterVersion() < ClusterVersion.RELEASE_1_2) {
@@ -321,6 +356,12 @@ public final class Adoption {
               loss.resumesAtArchiveEnd()));
     }
     var witnesses = new LinkedHashMap<>(reports.getOrDefault(logId, Map.of()));
+    // Disowned epochs are the log's best history unless it has run in a later one.
+    losses.removeIf(
+        loss ->
+            loss.disownsOnlyEpochs()
+                && witnesses.values().stream()
+                    .noneMatch(report -> report.durablePosition().epoch() > loss.epoch()));
     // A recovery ignores the report of a diverged replica, so it must not wait for one.
     witnesses
         .entrySet()
@@ -351,8 +392,12 @@ public final class Adoption {
     long gapEndOffset =
         reservation != null
                 && !witnesses.isEmpty()
-                && (isFromBackup
-                    || AdoptionGaps.mayHaveLostEnd(topic, witnesses.values(), lostDiskCount))
+                && (request.fromBackup()
+                    || AdoptionGaps.mayHaveLostEnd(
+                        topic,
+                        witnesses.values(),
+                        lostDiskCount,
+                        earlierLostDisks.getOrDefault(logId, List.of())))
             ? reservation.endOffset()
             : 0;
     losses.add(
@@ -376,12 +421,16 @@ public final class Adoption {
               .formatted(
                   log.formatName(), DataLossEffects.describeGap(topic, log.index(), gapEndOffset)));
     }
+    boolean haveAllRestarted = witnesses.values().stream().allMatch(report -> report.epoch() == 0);
+    if (haveAllRestarted && !witnesses.isEmpty()) {
+      restartedLogNames.add(log.formatName());
+    }
     // Restarted disks may all be from a backup, which only the archive can show. An earlier
     // adoption may not have finished its search.
     if (topic.archive().isEnabled()
         && (gapEndOffset > 0
             || losses.stream().filter(Adoption::isUndecided).count() > 1
-            || witnesses.values().stream().allMatch(report -> report.epoch() == 0))) {
+            || haveAllRestarted)) {
       log = ArchiveRecovery.orderSearch(topic, log, lastEpoch + 1);
       effects.add(ArchiveRecovery.describeSearch(topic, log));
     }

@@ -1,5 +1,6 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.TopicDescriptor;
@@ -23,9 +24,15 @@ final class AdoptionGaps {
   /**
    * Returns whether the log may have committed entries that none of the {@code witnesses} has. The
    * lost table alone knew on which disks its chains were.
+   *
+   * @param adoptionDiskCount the directories that the adoption itself gives up
+   * @param earlierLosses the catalog's entries for this log
    */
   static boolean mayHaveLostEnd(
-      TopicDescriptor topic, Collection<ReplicaReport> witnesses, int lostDiskCount) {
+      TopicDescriptor topic,
+      Collection<ReplicaReport> witnesses,
+      int adoptionDiskCount,
+      List<Catalog.LostDisks> earlierLosses) {
     long lastEpoch =
         witnesses.stream()
             .mapToLong(report -> report.durablePosition().epoch())
@@ -40,6 +47,14 @@ final class AdoptionGaps {
     if (runningCount >= topic.chainLength()) {
       return false;
     }
+    int earlierDiskCount =
+        earlierLosses.stream()
+            .filter(loss -> loss.epoch() >= lastEpoch)
+            .mapToInt(Catalog.LostDisks::diskCount)
+            .reduce(0, Math::max);
+    // Catalogs below cluster version 5 have no such entries, but too few replicas also show a loss.
+    int lostDiskCount =
+        Math.max(adoptionDiskCount + earlierDiskCount, topic.chainLength() - witnesses.size());
     // A restarted disk may be an old image, and nothing contradicts a single one.
     boolean reliesOnOneRestartedDisk =
         lastMembers.size() == 1 && lastMembers.getFirst().epoch() == 0;

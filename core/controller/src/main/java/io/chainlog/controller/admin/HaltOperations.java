@@ -44,11 +44,17 @@ public final class HaltOperations {
           LogIdConflicts.checkTombstones(state, observations);
           LogIdConflicts.checkListedTopics(state, observations);
           AdminOutcome outcome =
-              new Adoption(state, guard, adopt.fromBackup(), nowMs)
-                  .planAdoption(clusterTimeMs, random.getAsLong(), adopt.preview());
+              new Adoption(state, guard, adopt, nowMs)
+                  .planAdoption(clusterTimeMs, random.getAsLong());
           yield new DirectoryPreviews(state, adopt, observations.viewNodes(nowMs))
               .guardOutcome(outcome, baseRevision, clusterTimeMs);
         }
+        case AdminRequest.ResumeAllLogs resume when guard.hasAgreeingPolls(nowMs) ->
+            new DirectoryPreviews(state, resume, observations.viewNodes(nowMs))
+                .guardOutcome(
+                    LogResumption.endHalt(guard, nowMs, clusterTimeMs, resume.preview()),
+                    baseRevision,
+                    clusterTimeMs);
         case AdminRequest.DeclareNodeLost lost ->
             new DirectoryPreviews(state, lost, List.of())
                 .guardOutcome(planLoss(lost), baseRevision, clusterTimeMs);
@@ -59,7 +65,7 @@ public final class HaltOperations {
         default ->
             AdminOutcome.createAnswer(
                 new AdminResponse.Failure(
-                    guard.awaitsOnlyPolls()
+                    guard.awaitsOnlyPolls() && !guard.awaitsStatement(nowMs)
                         ? AdminResponse.Code.UNAVAILABLE
                         : AdminResponse.Code.FAILED_PRECONDITION,
                     "the controller leader has stopped deciding: %s; %s"

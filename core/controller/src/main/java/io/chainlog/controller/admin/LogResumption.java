@@ -11,6 +11,7 @@ import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.EpochRecord;
 import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
+import io.chainlog.controller.state.RestoreRecord;
 import io.chainlog.controller.state.UnverifiedState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,26 +27,60 @@ import org.jspecify.annotations.Nullable;
  * its process, and the recorded commit offset still applies.
  */
 final class LogResumption {
+  private static final String WARNING =
+      "If the controllers or the named nodes have lost synced writes, as after a restore from a snapshot, acknowledged entries are lost and their offsets are assigned again.";
+
   private LogResumption() {}
+
+  /** Ends a halt whose polls agree with the table, and with it every wait for the other nodes. */
+  static AdminOutcome endHalt(
+      StaleStateGuard guard, long nowMs, long clusterTimeMs, boolean preview) {
+    RestoreRecord confirmed = guard.confirmTable(nowMs, clusterTimeMs);
+    List<String> downIds = confirmed.unverified().nodeIds();
+    var changes =
+        new ArrayList<>(
+            guard.planHaltEnd(
+                confirmed.editRecord(
+                    next ->
+                        next.unverified =
+                            downIds.isEmpty()
+                                ? UnverifiedState.NONE
+                                : new UnverifiedState(downIds, List.of(), clusterTimeMs)),
+                clusterTimeMs));
+    var effects = new ArrayList<>(List.of(WARNING));
+    for (ChainView view : guard.getObservations().viewChains(nowMs)) {
+      LogRecord trusted = trustRunningMembers(view);
+      LogRecord log = trusted == null ? view.log() : trusted;
+      if (!downIds.isEmpty()) {
+        log = log.editLog().disownLaterEpochs(confirmed.baseEpoch()).buildLog();
+      }
+      if (!log.equals(view.log())) {
+        changes.add(new Change.PutLog(log, null));
+      }
+      effects.add(trusted == null ? formatFurtherWait(view) : formatEffect(view));
+    }
+    return AdminOutcome.createResult(preview, changes, effects);
+  }
 
   static AdminOutcome resumeLogs(ClusterState state, List<ChainView> views, boolean preview) {
     UnverifiedState unverified = state.getSettings().restore().unverified();
     var changes = new ArrayList<Change>();
     var resumedLogIds = new HashSet<Integer>();
     var effects = new ArrayList<String>();
-    effects.add(
-        "If the controllers or the named nodes have lost synced writes, as after a restore from a snapshot, acknowledged entries are lost and their offsets are assigned again.");
+    effects.add(WARNING);
     for (ChainView view : views) {
       int logId = view.getChain().logId();
       LogRecord log = trustRunningMembers(view);
-      if (log != null && (unverified.containsLog(logId) || completesCoverage(view, log))) {
+      if (unverified.containsLog(logId)) {
+        LogEditor editor = (log == null ? view.log() : log).editLog();
+        changes.add(new Change.PutLog(editor.disownLaterEpochs(view.baseEpoch()).buildLog(), null));
+      } else if (log != null && completesCoverage(view, log)) {
         changes.add(new Change.PutLog(log, null));
-        resumedLogIds.add(logId);
-        effects.add(formatEffect(view));
-      } else if (unverified.containsLog(logId)) {
-        resumedLogIds.add(logId);
-        effects.add("Log %s still needs one of its members.".formatted(view.log().formatName()));
+      } else {
+        continue;
       }
+      resumedLogIds.add(logId);
+      effects.add(log == null ? formatFurtherWait(view) : formatEffect(view));
     }
     if (resumedLogIds.isEmpty()) {
       throw AdminException.rejectState(
@@ -126,6 +161,10 @@ final class LogResumption {
                 .thenComparing(
                     replica -> Objects.requireNonNull(replica.report()),
                     ReplicaReport.LENGTH_ORDER));
+  }
+
+  private static String formatFurtherWait(ChainView view) {
+    return "Log %s still needs one of its members.".formatted(view.log().formatName());
   }
 
   private static String formatEffect(ChainView view) {

@@ -4,14 +4,20 @@ import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeHealth;
 import io.chainlog.controller.planning.NodeView;
+import io.chainlog.controller.planning.ReplicaView;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.EpochRecord;
+import io.chainlog.controller.state.LogRecord;
 import io.chainlog.controller.state.NodeRecord;
 import io.chainlog.controller.state.RestoreRecord;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -258,7 +264,7 @@ final class NodeObservations {
     return listWitnesses().stream().filter(node -> !hasValidCatalog(node, requiresCatalog)).count();
   }
 
-  private List<NodeRecord> listWitnesses() {
+  List<NodeRecord> listWitnesses() {
     return state.getNodes().stream()
         .filter(node -> !node.joining())
         .filter(node -> node.presence() == NodeRecord.Presence.EXPECTED || isLostWitness(node))
@@ -302,5 +308,53 @@ final class NodeObservations {
 
   List<NodeView> findMissingNodes(long nowMs) {
     return viewNodes(nowMs).stream().filter(node -> !node.isLive() && !node.isLost()).toList();
+  }
+
+  /** Returns the table's logs with the reports of the latest polls, in order of log id. */
+  List<ChainView> viewChains(long nowMs) {
+    var nodesById = new HashMap<String, NodeView>();
+    var reportsByNodeId = new HashMap<String, Map<Integer, ReplicaReport>>();
+    for (NodeView node : viewNodes(nowMs)) {
+      nodesById.put(node.getId(), node);
+      if (node.poll() != null) {
+        var reports = new HashMap<Integer, ReplicaReport>();
+        node.poll().replicas().forEach(report -> reports.put(report.logId(), report));
+        reportsByNodeId.put(node.getId(), reports);
+      }
+    }
+    var views = new ArrayList<ChainView>();
+    for (LogRecord log : state.getLogs()) {
+      int logId = log.chain().logId();
+      var replicas = new TreeMap<String, ReplicaView>();
+      for (String nodeId : log.chain().holders()) {
+        NodeView node = nodesById.get(nodeId);
+        ReplicaReport report = reportsByNodeId.getOrDefault(nodeId, Map.of()).get(logId);
+        if (node != null) {
+          replicas.put(
+              nodeId,
+              new ReplicaView(
+                  node,
+                  report,
+                  new ReplicaView.Durations(0, 0, 0, 0, 0),
+                  /* avoided= */ false,
+                  report != null && log.hasDiscarded(node.getIdentity(), report),
+                  /* awaitsCatalog= */ false));
+        }
+      }
+      views.add(
+          new ChainView(
+              log,
+              state.getTopicOfLog(log).value(),
+              state.getLogVersion(logId),
+              state.getSettings().restore().baseEpoch(),
+              state.getCommitOffset(logId),
+              /* epochAgeMs= */ 0,
+              /* correlatedPollTimeout= */ false,
+              /* headAgeMs= */ Long.MAX_VALUE,
+              /* shortMs= */ 0,
+              /* backoffMs= */ 0,
+              replicas));
+    }
+    return views;
   }
 }

@@ -34,8 +34,9 @@ import org.slf4j.event.Level;
  *   <li>After a restore. That halt ends by itself if every node has kept running and none knows
  *       more than the table.
  *   <li>After most controllers have restarted together, because their disks may be snapshots. That
- *       halt ends by itself once most nodes have polled with their catalogs, and none knows more
- *       than the table. What depends on the other nodes stays {@link UnverifiedState unverified}.
+ *       halt ends by itself once all nodes have polled, or most have kept running, and none knows
+ *       more than the table. What depends on the other nodes stays {@link UnverifiedState
+ *       unverified}. With {@link RollbackSigns}, an operator must state that no disk is old.
  *   <li>If a node proves that decisions were lost. That halt is part of the replicated state, so it
  *       outlasts both the leader and that node.
  *   <li>While most nodes have another history, as when every controller has lost its disk. A table
@@ -199,28 +200,62 @@ public final class StaleStateGuard {
 
   /** Returns the change that records the halt or ends it without an operator, if one is due. */
   public List<Change> planChanges(long nowMs, long clusterTimeMs) {
-    var next = restore;
-    if (!newerState.isEmpty()) {
-      next = restore.editRecord(record -> record.newerState = newerState);
-    } else if ((isRestored() || restore.awaitsNodes())
+    if (!newerState.equals(restore.newerState())) {
+      return List.of(
+          new Change.PutSettings(
+              state
+                  .getSettings()
+                  .withRestore(restore.editRecord(record -> record.newerState = newerState))));
+    }
+    return hasAgreeingPolls(nowMs) && formatStatementAdvice(nowMs).isEmpty()
+        ? planHaltEnd(confirmTable(nowMs, clusterTimeMs), clusterTimeMs)
+        : planLostFinalization(nowMs);
+  }
+
+  /** Returns whether the halt needs no further poll and no adoption. */
+  boolean hasAgreeingPolls(long nowMs) {
+    return newerState.isEmpty()
+        && (isRestored() || restore.awaitsNodes())
         && observations.hasObservedNodes(nowMs)
         && (isTableConfirmed(nowMs)
-            || (canResumePartially() && !observations.expectsFurtherNodes(nowMs)))) {
-      next = confirmTable(nowMs, clusterTimeMs);
+            || (canResumePartially() && !observations.expectsFurtherNodes(nowMs)));
+  }
+
+  boolean awaitsStatement(long nowMs) {
+    return hasAgreeingPolls(nowMs) && !formatStatementAdvice(nowMs).isEmpty();
+  }
+
+  /** Returns why agreeing polls do not end the halt and what does, or an empty string. */
+  private String formatStatementAdvice(long nowMs) {
+    // Earlier versions have neither command, and wait for every node.
+    if (state.getClusterVersion() < ClusterVersion.RELEASE_1_2) {
+      return "";
     }
-    if (next.equals(restore)) {
-      return planLostFinalization(nowMs);
+    var signs = new RollbackSigns(state, observations.viewNodes(nowMs));
+    String resumption = Diagnosis.RESUME_ADVICE + " --all";
+    Set<String> copiedIds = signs.listCopiedSourceIds();
+    if (!copiedIds.isEmpty()) {
+      return "the data directories of %s are copies; if they are from a backup, run: %s --from-backup; or, %s"
+          .formatted(String.join(", ", copiedIds), ADOPT_COMMAND, resumption);
     }
+    if (isTableConfirmed(nowMs) || signs.haveMostKeptRunning(observations.listWitnesses())) {
+      return "";
+    }
+    String restart = Diagnosis.formatRestartAdvice(observations.findMissingNodes(nowMs));
+    return "most nodes have restarted too; "
+        + (restart.isEmpty() ? "" : restart + "; or, ")
+        + resumption;
+  }
+
+  List<Change> planHaltEnd(RestoreRecord next, long clusterTimeMs) {
     var changes = new ArrayList<Change>();
     changes.add(new Change.PutSettings(state.getSettings().withRestore(next)));
-    if (newerState.isEmpty()) {
-      changes.addAll(StateVerifier.planSuspensions(state, next.unverified(), clusterTimeMs));
-      new AdminHistory(state).planPreviewExpiry(clusterTimeMs).ifPresent(changes::add);
-    }
+    changes.addAll(StateVerifier.planSuspensions(state, next.unverified(), clusterTimeMs));
+    new AdminHistory(state).planPreviewExpiry(clusterTimeMs).ifPresent(changes::add);
     return changes;
   }
 
-  private RestoreRecord confirmTable(long nowMs, long clusterTimeMs) {
+  RestoreRecord confirmTable(long nowMs, long clusterTimeMs) {
     List<NodeView> nodes = observations.viewNodes(nowMs);
     UnverifiedState unverified =
         new StateVerifier(state, nodes)
@@ -250,7 +285,7 @@ public final class StaleStateGuard {
 
   /**
    * A restarted node has no table, so it cannot show that a change of settings was lost. Without a
-   * restore it still counts, so that a cluster whose directories were all moved needs no command.
+   * restore it still counts, so that a power loss needs no command.
    */
   private boolean isTableConfirmed(long nowMs) {
     return observations.canConfirmTable()
@@ -317,6 +352,9 @@ public final class StaleStateGuard {
   String formatAdvice(long nowMs) {
     List<NodeView> missingNodes = observations.findMissingNodes(nowMs);
     if (awaitsOnlyPolls()) {
+      if (awaitsStatement(nowMs)) {
+        return formatStatementAdvice(nowMs);
+      }
       return missingNodes.isEmpty() || canResumePartially()
           ? "wait until the running nodes have polled"
           : Diagnosis.formatRestartAdvice(missingNodes);

@@ -7,6 +7,7 @@ import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.DataLoss;
 import io.chainlog.controller.state.EpochRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -102,7 +103,7 @@ public final class RecoveryPlanner {
                         && report.commitOffset() == highest.offset()
                         && report.position().epoch() == view.log().activeEpoch()
                         && isRestartedMember(report.identity())
-                        && view.log().dataLosses().isEmpty()))
+                        && view.log().dataLosses().stream().allMatch(DataLoss::disownsOnlyEpochs)))
         .map(CoverageRule.Report::position)
         .max(Comparator.naturalOrder())
         .orElse(highest);

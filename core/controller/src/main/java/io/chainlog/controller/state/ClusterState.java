@@ -5,6 +5,7 @@ import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.GatewayList;
 import io.chainlog.cluster.Lineage;
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminChange;
@@ -362,7 +363,28 @@ public final class ClusterState {
         settings.restore().baseEpoch(),
         ClusterVersion.encodeField(clusterVersion),
         settings.quotas(),
-        settings.restore().minFirstOffset());
+        settings.restore().minFirstOffset(),
+        clusterVersion >= ClusterVersion.RELEASE_1_3 ? listLostDisks() : List.of());
+  }
+
+  private List<Catalog.LostDisks> listLostDisks() {
+    var lostDisks = new ArrayList<Catalog.LostDisks>();
+    for (LogRecord log : getLogs()) {
+      for (EpochRecord epoch : log.epochs()) {
+        int diskCount = (int) epoch.members().stream().filter(this::isDirectoryUnlisted).count();
+        if (diskCount > 0) {
+          lostDisks.add(new Catalog.LostDisks(log.chain().logId(), epoch.epoch(), diskCount));
+        }
+      }
+    }
+    return lostDisks;
+  }
+
+  private boolean isDirectoryUnlisted(NodeIdentity member) {
+    NodeRecord node = findNode(member.nodeId());
+    return node == null
+        || node.presence() == NodeRecord.Presence.REMOVED
+        || !EpochRecord.isSameStorage(node.getIdentity(), member);
   }
 
   public long countExpectedNodes() {

@@ -39,6 +39,11 @@ public record DataLoss(
     this(epoch, resumePosition, ranges, witnessIncarnations, gapEndOffset, false);
   }
 
+  /** Returns whether it is from {@link LogEditor#disownLaterEpochs}, and gives up no offset. */
+  public boolean disownsOnlyEpochs() {
+    return resumePosition.offset() == Long.MAX_VALUE && resumePosition.epoch() < epoch;
+  }
+
   DataLoss withArchiveEnd() {
     return new DataLoss(epoch, resumePosition, ranges, witnessIncarnations, gapEndOffset, true);
   }

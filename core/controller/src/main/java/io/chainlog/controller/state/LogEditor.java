@@ -197,6 +197,17 @@ public final class LogEditor {
     return this;
   }
 
+  /**
+   * Records an operator's statement that no epoch between the present one and {@code baseEpoch} has
+   * run. A replica with the marker of one disproves it, and counts as diverged whatever its commit
+   * offset is, so that only an operator deletes its entries.
+   */
+  public LogEditor disownLaterEpochs(long baseEpoch) {
+    dataLosses.add(
+        new DataLoss(baseEpoch, new LogPosition(epoch, Long.MAX_VALUE), List.of(), List.of(), 0));
+    return this;
+  }
+
   public LogEditor setMemberState(NodeIdentity identity, ChainMember.State state) {
     members =
         members.stream()

@@ -373,17 +373,20 @@ public sealed interface AdminRequest {
    * @param trustedNodes the ids of nodes that look like those of a restored copy, but are not
    * @param fromBackup whether the nodes' directories are older than the cluster that wrote them, so
    *     that every log continues after a gap
+   * @param currentDisks whether the nodes' directories have all their synced writes. One of the two
+   *     statements is required if all replicas of a log have restarted.
    */
   record AdoptNodeState(
       List<String> trustedNodes,
       boolean preview,
-      @SinceVersion(ClusterVersion.RELEASE_1_2) boolean fromBackup)
+      @SinceVersion(ClusterVersion.RELEASE_1_2) boolean fromBackup,
+      @SinceVersion(ClusterVersion.RELEASE_1_3) boolean currentDisks)
       implements AdminRequest {
     @JsonCreator
     public AdoptNodeState {}
 
     public AdoptNodeState(List<String> trustedNodes, boolean preview) {
-      this(trustedNodes, preview, /* fromBackup= */ false);
+      this(trustedNodes, preview, /* fromBackup= */ false, /* currentDisks= */ false);
     }
   }
 

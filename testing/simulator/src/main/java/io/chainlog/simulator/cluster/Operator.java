@@ -147,6 +147,11 @@ public final class Operator {
         || observedElectionCount != consensus.getRestartElectionCount();
   }
 
+  /** Returns whether the last status names {@code log resume --all} as the end of a halt. */
+  public boolean isResumptionAdvised() {
+    return status != null && status.halt().endsWith("chainlog log resume --all");
+  }
+
   public void sendRequest(AdminRequest request) {
     cluster.getLoop().writeTrace(() -> "OPERATOR " + request);
     sendRequest(request, response -> cluster.getLoop().writeTrace(() -> "OPERATOR " + response));
@@ -260,14 +265,14 @@ public final class Operator {
   /** It waits for a node that status does not list only if the preview says so. */
   private void adoptNodeState(List<String> trustedNodeIds) {
     if (areAllNodesListed()) {
-      requestAdoption(trustedNodeIds);
+      requestAdoption(trustedNodeIds, /* statesCurrentDisks= */ false);
       return;
     }
     sendRequest(
         new AdminRequest.AdoptNodeState(trustedNodeIds, true),
         preview -> {
           if (!preview.toString().contains("Start every node first")) {
-            requestAdoption(trustedNodeIds);
+            requestAdoption(trustedNodeIds, /* statesCurrentDisks= */ false);
           }
         });
   }
@@ -280,12 +285,15 @@ public final class Operator {
   }
 
   /** No node of a copy runs during an adoption, so it trusts those that a refusal names. */
-  private void requestAdoption(List<String> trustedNodeIds) {
+  private void requestAdoption(List<String> trustedNodeIds, boolean statesCurrentDisks) {
     sendRequest(
-        new AdminRequest.AdoptNodeState(trustedNodeIds, false, expectsBackup),
+        new AdminRequest.AdoptNodeState(trustedNodeIds, false, expectsBackup, statesCurrentDisks),
         response -> {
           cluster.getLoop().writeTrace(() -> "OPERATOR adoption " + response);
-          if (trustedNodeIds.isEmpty() && response instanceof AdminResponse.Failure failure) {
+          if (!statesCurrentDisks && response.toString().contains("--current-disks")) {
+            requestAdoption(trustedNodeIds, /* statesCurrentDisks= */ true);
+          } else if (trustedNodeIds.isEmpty()
+              && response instanceof AdminResponse.Failure failure) {
             Matcher matcher = TRUSTED_NODES.matcher(failure.message());
             if (matcher.find()) {
               cluster.countState(RareState.NODES_TRUSTED_IN_ADOPTION);

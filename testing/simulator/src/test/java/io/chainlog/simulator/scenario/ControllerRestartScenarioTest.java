@@ -46,6 +46,11 @@ class ControllerRestartScenarioTest extends Scenario {
     startNodesExcept(deadNodes);
   }
 
+  private void resumeAllLogs() {
+    waitUntil("status names the command", operator::isResumptionAdvised);
+    operator.sendRequest(new AdminRequest.ResumeAllLogs(false));
+  }
+
   private void startNodesExcept(List<SimulatedNode> deadNodes) {
     cluster.getNodes().stream()
         .filter(node -> !deadNodes.contains(node))
@@ -53,11 +58,12 @@ class ControllerRestartScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void resumesAfterPowerLossWithoutNodesOutsideChain() {
+  void resumesOnRequestAfterPowerLossWithoutNodesOutsideChain() {
     startChain(3);
     List<SimulatedNode> spares = addNodes(2);
 
     cutPower(spares);
+    resumeAllLogs();
 
     assertThat(appendEntry(createRequestId())).isEqualTo(3);
     assertRecovery();
@@ -137,6 +143,7 @@ class ControllerRestartScenarioTest extends Scenario {
     nodeC.rollBackDisk(image);
     operator.setAdoptsNodeState(true);
     startNodesExcept(List.of(spares.getFirst()));
+    resumeAllLogs();
 
     assertThat(appendEntry(createRequestId())).isEqualTo(3);
     assertRecovery();

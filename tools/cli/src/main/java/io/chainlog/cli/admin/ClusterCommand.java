@@ -151,7 +151,7 @@ public final class ClusterCommand {
                 .toList());
     if (cluster.fetchStatus().logs().stream().anyMatch(LocalCluster::awaitsOperator)) {
       System.err.println(
-          "Some logs wait, because their only member was not shut down. Unless its directory is an older copy, run: chainlog log resume --all --yes");
+          "Some logs wait, because their only member was not shut down, or their directories were copied. Unless a directory is an older copy, run: chainlog log resume --all --yes");
     }
   }
 

@@ -78,6 +78,10 @@ public final class ControllerCommand {
               description =
                   "The nodes run on restored directories. Every log continues after a gap.")
           boolean isFromBackup,
+      @Option(
+              names = "--current-disks",
+              description = "The nodes have restarted on directories with all their synced writes.")
+          boolean hasCurrentDisks,
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
@@ -85,7 +89,10 @@ public final class ControllerCommand {
     SilentNodeProbe.checkNodesStopped(connection, _ -> true);
     connection.sendChange(
         new AdminRequest.AdoptNodeState(
-            Objects.requireNonNullElse(trustedNodes, List.of()), change.isPreview(), isFromBackup),
+            Objects.requireNonNullElse(trustedNodes, List.of()),
+            change.isPreview(),
+            isFromBackup,
+            hasCurrentDisks),
         output);
   }
 
