@@ -271,6 +271,7 @@ class ControllerRestartScenarioTest extends Scenario {
     cluster.getConsensus().rollBackLog(commandCount);
     nodeA.rollBackDisk(image);
     List.of(nodeA, nodeB, uninformedSpare).forEach(SimulatedNode::startProcess);
+    resumeAllLogs();
     appendEntries(1);
 
     assertThat(waitReason).contains("while most nodes are down");
