@@ -56,9 +56,16 @@ public final class HistoryImporter {
     this.imported = !log.isRebuilt();
   }
 
-  /** Answers from {@code log}, which must have all terms of the epoch's first member. */
+  /**
+   * Answers from {@code log}, which must have all terms of the epoch's first member.
+   *
+   * @param lostRanges do not count as missing, because their gaps may need the asker as a member
+   */
   public static void answerQuery(
-      LogStore log, PeerMessage.HistoryQuery query, Consumer<PeerMessage> replySender) {
+      LogStore log,
+      List<OffsetRange> lostRanges,
+      PeerMessage.HistoryQuery query,
+      Consumer<PeerMessage> replySender) {
     EpochHistory history = log.getEpochHistory();
     var markers = new ArrayList<EpochHistory.Marker>();
     for (EpochHistory.Marker marker = history.findMarkerAfter(query.afterEpoch());
@@ -78,7 +85,7 @@ public final class HistoryImporter {
                     markers,
                     batch != null && batch.getChecksum() != query.batchChecksum(),
                     batch != null && batch.getChecksum() == query.batchChecksum(),
-                    !log.getMissingRanges().isEmpty())));
+                    !OffsetRanges.subtractRanges(log.getMissingRanges(), lostRanges).isEmpty())));
   }
 
   /**

@@ -31,6 +31,7 @@ final class ArchiveCopier {
   private final CopyServices services;
   private final LogStore log;
   private final LogArchive archive;
+  private final HistoryCorrector historyCorrector;
   private final Consumer<List<RecordBatch>> copyRecorder;
   private final LongSupplier limitWaitNanos;
   private @Nullable ChainConfiguration configuration;
@@ -46,11 +47,13 @@ final class ArchiveCopier {
 
   ArchiveCopier(
       CopyServices services,
+      HistoryCorrector historyCorrector,
       Consumer<List<RecordBatch>> copyRecorder,
       LongSupplier limitWaitNanos) {
     this.services = services;
     this.log = services.log();
     this.archive = services.archive();
+    this.historyCorrector = historyCorrector;
     this.copyRecorder = copyRecorder;
     this.limitWaitNanos = limitWaitNanos;
     nextStepNanos = services.scheduler().getMonotonicNanos();
@@ -179,6 +182,7 @@ final class ArchiveCopier {
       return;
     }
     copyRecorder.accept(stored);
+    historyCorrector.correctHistory(stored);
     log.fillBatches(stored, () -> continueAt(range, endOffset));
   }
 
@@ -190,6 +194,10 @@ final class ArchiveCopier {
     }
     OffsetRanges.intersectRanges(ranges, services.bounds().listSkippedRanges())
         .forEach(log::coverSkippedRange);
+    // The gap would take an epoch that may be too high, and block the correction after it.
+    if (historyCorrector.isPending()) {
+      return List.of();
+    }
     return OffsetRanges.intersectRanges(ranges, log.getMissingRanges()).stream()
         .map(missing -> GapWriter.createGap(log, missing, gap.getTimestampMs()))
         .toList();

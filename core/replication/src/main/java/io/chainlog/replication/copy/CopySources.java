@@ -115,14 +115,15 @@ public final class CopySources {
     }
   }
 
-  Source recordReport(NodeIdentity sender, PeerMessage.RangeReport report) {
+  /** The holder shares at least the offsets below {@code trustedOffset}. */
+  Source recordReport(NodeIdentity sender, PeerMessage.RangeReport report, long trustedOffset) {
     // Only the replica that is ahead can recognize the other's position.
     long provenOffset =
         Stream.concat(
                 Stream.of(report.commitPosition(), report.endPosition()),
                 report.epochEnds().stream())
             .mapToLong(log::findCommonOffset)
-            .reduce(report.commonOffset(), Math::max);
+            .reduce(Math.max(report.commonOffset(), trustedOffset), Math::max);
     long commonOffset = Math.min(provenOffset, log.getCommitOffset());
     List<OffsetRange> ranges =
         OffsetRanges.subtractRanges(

@@ -28,7 +28,7 @@ final class FetchVerifier {
       if (batch.getFirstOffset() > nextOffset
           || batch.getEndOffset() <= nextOffset
           || batch.getEndOffset() > log.getCommitOffset()
-          || !log.getEpochHistory().containsBatch(batch.getEpoch(), batch.getFirstOffset())) {
+          || !(batch.isGap() || isInHistory(log, batch))) {
         break;
       }
       RecordBatch own = batch.isGap() ? selectOwnGap(log, source, nextOffset, batch) : batch;
@@ -39,6 +39,10 @@ final class FetchVerifier {
       nextOffset = own.getEndOffset();
     }
     return selected;
+  }
+
+  private static boolean isInHistory(LogStore log, RecordBatch batch) {
+    return log.getEpochHistory().containsBatch(batch.getEpoch(), batch.getFirstOffset());
   }
 
   /** This replica keeps any entries that it has inside the source's gap. */

@@ -48,6 +48,7 @@ public final class RangeCopier {
   private final GapWriter gapWriter;
   private final ArchiveExtender archiveExtender;
   private final ArchiveEndFinder archiveEndFinder;
+  private final HistoryCorrector historyCorrector;
   private final ArchiveCopier archiveCopier;
   private final ArchiveIdCopier archiveIdCopier;
   private final RateMeter copiedBytes;
@@ -78,7 +79,10 @@ public final class RangeCopier {
             services.log(), services.messenger(), services.scheduler(), services.table());
     this.readThroughLog = new ReadThroughLog(services, sources);
     this.gapWriter = new GapWriter(services);
-    this.archiveCopier = new ArchiveCopier(services, this::recordCopy, this::computeLimitWaitNanos);
+    this.historyCorrector = new HistoryCorrector(services);
+    this.archiveCopier =
+        new ArchiveCopier(
+            services, historyCorrector, this::recordCopy, this::computeLimitWaitNanos);
     this.archiveIdCopier = new ArchiveIdCopier(services);
     this.archiveExtender = new ArchiveExtender(services);
     this.archiveEndFinder = new ArchiveEndFinder(services);
@@ -88,6 +92,10 @@ public final class RangeCopier {
 
   public ArchiveExtender getArchiveExtender() {
     return archiveExtender;
+  }
+
+  public HistoryCorrector getHistoryCorrector() {
+    return historyCorrector;
   }
 
   public @Nullable ArchiveEnd getArchiveEnd() {
@@ -133,7 +141,9 @@ public final class RangeCopier {
       if (!archiveExtender.isPending()) {
         archiveEndFinder.handleTick(configuration);
       }
-      gapWriter.executeLoss(configuration, archiveIdCopier.awaitsHighestIds());
+      if (!historyCorrector.isPending()) {
+        gapWriter.executeLoss(configuration, archiveIdCopier.awaitsHighestIds());
+      }
       if (ticksWithoutSource > 0) {
         gapWriter.rewriteLostGaps(configuration);
       }
@@ -166,7 +176,8 @@ public final class RangeCopier {
     if (configuration == null || missingRanges.isEmpty()) {
       return;
     }
-    CopySources.Source source = sources.recordReport(sender, report);
+    CopySources.Source source =
+        sources.recordReport(sender, report, historyCorrector.findTrustedOffset(report));
     if (report.startOffset() > missingRanges.getFirst().fromOffset()
         && report.startOffset() <= source.commonOffset()) {
       services.destroyer().importSourceTrim(log, sender, report.startOffset());
@@ -193,9 +204,15 @@ public final class RangeCopier {
             FETCH_TIMEOUT_NANOS,
             4 * (services.scheduler().getMonotonicNanos() - stream.fetchStartNanos));
     pacer.recordFetchReply(stream.fetchStartNanos, stream.fetchBytes, reply);
+    CopySources.Source source = sources.findSource(sender);
+    if (source != null && historyCorrector.isPending()) {
+      historyCorrector.correctHistory(
+          reply.batches().stream()
+              .filter(batch -> batch.getEndOffset() <= source.commonOffset())
+              .toList());
+    }
     List<RecordBatch> batches =
-        FetchVerifier.selectOwnBatches(
-            log, sources.findSource(sender), stream.fromOffset, reply.batches());
+        FetchVerifier.selectOwnBatches(log, source, stream.fromOffset, reply.batches());
     if (batches.isEmpty()) {
       sources.removeSource(sender);
       scheduleFetch(stream);

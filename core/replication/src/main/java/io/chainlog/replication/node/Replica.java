@@ -311,7 +311,10 @@ final class Replica {
       repairs.recordWork();
     }
     if (repairs.claimTick(nowNanos)) {
-      parts.getRequestIds().handleTick();
+      // With imported ids, the reference could lead before its history is corrected.
+      if (!copier.getHistoryCorrector().isPending()) {
+        parts.getRequestIds().handleTick();
+      }
       copier.handleTick();
       boundaryCopier.handleTick(configuration, nowNanos);
       node.getDestroyer().trimLog(log);
@@ -377,7 +380,7 @@ final class Replica {
             missingRanges.subList(
                 0, Math.min(missingRanges.size(), ReplicaReport.MAX_RANGE_COUNT))),
         log.hasDeduplicationState(),
-        log.hasHighestRequestIds(),
+        log.hasHighestRequestIds() && log.isEpochHistoryDurable(),
         log.hasDamagedSuffix(),
         log.hasTornSuffix(),
         log.getStoredBytes(),
@@ -507,11 +510,22 @@ final class Replica {
   }
 
   private void handleHistoryQuery(NodeIdentity sender, PeerMessage.HistoryQuery query) {
-    if (query.epoch() == getEpoch()
-        && ((role instanceof ReferenceRole && !copier.getArchiveExtender().isPending())
+    if (configuration != null
+        && query.epoch() == getEpoch()
+        && ((role instanceof ReferenceRole && !isHistoryPending())
             || log.getEndPosition().epoch() == getEpoch())) {
-      HistoryImporter.answerQuery(log, query, reply -> node.sendMessage(sender, reply));
+      HistoryImporter.answerQuery(
+          log,
+          configuration.repairs().lostRanges(),
+          query,
+          reply -> node.sendMessage(sender, reply));
     }
+  }
+
+  /** Learners must not align with a reference whose history can still change. */
+  private boolean isHistoryPending() {
+    return role instanceof ReferenceRole
+        && (copier.getArchiveExtender().isPending() || copier.getHistoryCorrector().isPending());
   }
 
   private void handleEpochMessage(NodeIdentity sender, PeerMessage message) {
@@ -522,9 +536,7 @@ final class Replica {
         earlyMessages.remove();
       }
       earlyMessages.add(new EarlyMessage(sender, message));
-    } else if (message.epoch() == getEpoch()
-        && role != null
-        && !(role instanceof ReferenceRole && copier.getArchiveExtender().isPending())) {
+    } else if (message.epoch() == getEpoch() && role != null && !isHistoryPending()) {
       role.handleMessage(sender, message);
       if (role.getStatus() == ReplicaReport.Status.DIVERGED) {
         diverged = true;

@@ -52,7 +52,7 @@ final class CopySourcesTest implements PeerMessenger {
             HEAD, new PeerMessage.RangeQuery(0, 3, 1, headLog.getPositionAt(6)), 3, null);
     CopySources.Source source =
         new CopySources(headLog, this, scheduler, new ChainTable())
-            .recordReport(HOLDER, (PeerMessage.RangeReport) sentMessages.getFirst());
+            .recordReport(HOLDER, (PeerMessage.RangeReport) sentMessages.getFirst(), 0);
 
     assertThat(source.ranges()).containsExactly(new OffsetRange(0, 4));
   }

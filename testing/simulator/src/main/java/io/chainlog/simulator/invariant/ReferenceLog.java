@@ -45,6 +45,8 @@ public final class ReferenceLog {
   /** No record proves the epochs of these trimmed offsets to a rebuild, or to its copies. */
   private long rebuiltTrimOffset;
 
+  private boolean hasRebuiltHead;
+
   private List<OffsetRange> destroyedRanges = List.of();
   private List<OffsetRange> lostRanges = List.of();
   private List<OffsetRange> archiveOnlyRanges = List.of();
@@ -165,6 +167,7 @@ public final class ReferenceLog {
   /** Records that the log resumes from a replica that was rebuilt after the last trim. */
   public void recordRebuiltHead() {
     rebuiltTrimOffset = trimOffset;
+    hasRebuiltHead = true;
   }
 
   /** Records that a fault may have destroyed every copy of {@code ranges}. */
@@ -281,7 +284,8 @@ public final class ReferenceLog {
    * published epochs decide that, not the terms that the replica has recorded.
    */
   boolean isInHistory(CommittedEntry entry, EpochHistory history) {
-    if (entry.offset() < rebuiltTrimOffset) {
+    if (entry.offset() < rebuiltTrimOffset
+        || (hasRebuiltHead && findLostRange(entry.offset()) != null)) {
       return true;
     }
     long markerEpoch = history.getEpochAt(entry.offset());

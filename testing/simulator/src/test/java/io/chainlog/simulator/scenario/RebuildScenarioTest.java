@@ -4,17 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.EpochHistory;
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.simulator.cluster.NodeProcess;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
-import io.chainlog.storage.engine.CheckpointRebuilder;
-import io.chainlog.storage.format.StoreFile;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Replicas from {@code node rebuild}, whose first markers were in deleted files. */
@@ -92,6 +89,66 @@ class RebuildScenarioTest extends Scenario {
     assertThat(getMembers()).doesNotContain(nodeA);
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void copiesEntriesOfUnprovenEpochsFromHolderWithLaterBatch() throws IOException {
+    startChain(3);
+    createTerms();
+    long firstKeptOffset = log.getCommitOffset();
+    appendPastCache();
+    runFor(2000);
+    List<SimulatedNode> members = getMembers();
+    members.getLast().crashProcess();
+    appendEntries(5);
+
+    resumeWithoutOldFiles(members, firstKeptOffset);
+
+    assertRecovery();
+    assertThat(log.getLostRanges()).isEmpty();
+    assertThat(operator.listDivergedNodes()).isEmpty();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void copiesCommittedEntriesFromHolderThatSharesNoProvenEpoch() throws IOException {
+    startChain(3);
+    createTerms();
+    runFor(2000);
+    long holderEndOffset = log.getCommitOffset();
+    List<SimulatedNode> members = getMembers();
+    members.getLast().crashProcess();
+    appendPastCache();
+    restartNode(members.getFirst());
+    appendPastCache();
+    long firstKeptOffset = log.getCommitOffset();
+    appendPastCache();
+    log.recordDestruction(List.of(new OffsetRange(holderEndOffset, log.getCommitOffset())));
+
+    resumeWithoutOldFiles(members, firstKeptOffset);
+
+    assertRecovery();
+    assertThat(log.getLostRanges().getFirst().fromOffset()).isEqualTo(holderEndOffset);
+    assertThat(operator.listDivergedNodes()).isEmpty();
+  }
+
+  private void createTerms() {
+    for (int count = 0; count < 3; count++) {
+      appendEntries(20);
+      restartNode(loop.drawElement(getMembers()));
+      assertRecovery();
+    }
+  }
+
+  /** The last of {@code members} is the stopped holder. */
+  private void resumeWithoutOldFiles(List<SimulatedNode> members, long firstKeptOffset)
+      throws IOException {
+    runFor(2000);
+    members.getFirst().wipeDisk();
+    StoreRebuilds.rebuildStore(members.get(1), firstKeptOffset, loop.getRandom());
+    log.recordRebuiltHead();
+    members.forEach(SimulatedNode::startProcess);
+    runFor(10_000);
+    operator.acceptLostEnd(0, log.getCommitOffset(), Long.MAX_VALUE);
+  }
+
   private void resumeFromRebuiltReplica() throws IOException {
     operator.expectDivergence();
     nodeA.crashProcess();
@@ -140,25 +197,7 @@ class RebuildScenarioTest extends Scenario {
   }
 
   private void rebuildStore(SimulatedNode node) throws IOException {
-    long clusterId = node.getProcess().getStore().getClusterId();
-    node.crashProcess();
-    var dataFiles = new ArrayList<StoreFile>();
-    for (String name : node.getDirectory().listFiles()) {
-      StoreFile file = StoreFile.parseName(name);
-      if (file != null && file.isDataFile()) {
-        dataFiles.add(file);
-      } else if (file == null || !file.isClientRun()) {
-        node.getDirectory().deleteFile(name);
-      }
-    }
-    CheckpointRebuilder.rebuildCheckpoint(
-        node.getDirectory(),
-        dataFiles,
-        Set.of(LOG_ID),
-        /* assumesComplete= */ false,
-        new CheckpointRebuilder.Identity(clusterId, loop.getRandom().nextLong(1, Long.MAX_VALUE)),
-        loop.getRandom());
-    node.startProcess();
+    StoreRebuilds.rebuildStore(node, 0, loop.getRandom());
   }
 
   private List<EpochHistory.Marker> listTermStarts(SimulatedNode node) {
