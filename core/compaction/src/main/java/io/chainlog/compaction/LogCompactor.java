@@ -50,9 +50,9 @@ public final class LogCompactor {
     if (range.latestOffset() == range.startOffset()) {
       return Step.NOTHING;
     }
-    var input =
-        new CompactionInput(
-            topic, log, range, client.awaitResult(SnapshotLog.fetchState(client, log)));
+    SnapshotLog snapshots =
+        client.awaitResult(SnapshotLog.fetchValidState(client, log, range.getCompactedOffset()));
+    var input = new CompactionInput(topic, log, range, snapshots);
     if (input.needsTrim()) {
       return trimLogs(input.snapshots(), base.revision()) ? Step.TRIM : Step.NOTHING;
     }
@@ -74,7 +74,7 @@ public final class LogCompactor {
 
   /**
    * Returns false while the trim waits for the topic's archive. It fails if an operator has given
-   * up a part of the snapshot log since the revision.
+   * up a part of either log since the revision.
    */
   private boolean trimLogs(SnapshotLog snapshots, long baseRevision) {
     SnapshotManifest manifest = snapshots.manifest();

@@ -30,6 +30,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LogCompactorTest {
   private record Content(List<Long> offsets, List<Long> lostOffsets) {}
@@ -214,6 +216,69 @@ final class LogCompactorTest {
     assertThat(
             reader.continueSearch(LOG, referral, bounds -> bounds.timestampMs() >= searchedTimeMs))
         .isCompletedWithValue(3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonsUntrimmedSnapshotThatEndsInALostEnd(boolean hasPreviousSnapshot) {
+    changeSetting("max.compaction.lag.ms", "0");
+    appendKeys(2);
+    appendValue("last", 1);
+    if (hasPreviousSnapshot) {
+      compactAfter(HOUR_MS);
+    }
+    appendValue("lost", 1);
+    appendValue("key-1", 1);
+    cluster.timeMs += HOUR_MS;
+    assertThat(runStep()).isEqualTo(Step.SNAPSHOT);
+    cluster.log.entries.tailMap(3L).clear();
+    cluster.log.gaps.add(new LogGap(3, 1000, LogGap.Kind.END));
+    cluster.log.endOffset = 1000;
+
+    assertThat(reader.readEntries(LOG, 1, 1).join().entries().getFirst().getOffset()).isEqualTo(1);
+    appendValue("later", 1);
+    compactAfter(HOUR_MS);
+
+    assertThat(cluster.log.startOffset).isEqualTo(1000);
+    assertThat(reader.readEntries(LOG, 0, 10).join().entries())
+        .map(LogEntry::getOffset)
+        .containsExactly(0L, 1L, 2L);
+    assertThatThrownBy(() -> reader.readEntries(LOG, 3, 1).join())
+        .hasMessageContaining(LostEndMessage.formatMessage(3, 1000));
+  }
+
+  @Test
+  void abandonsUntrimmedSnapshotWithAnEntryOfALostRange() {
+    changeSetting("max.compaction.lag.ms", "0");
+    appendKeys(3);
+    compactAfter(HOUR_MS);
+    appendValue("key-0", 1);
+    appendValue("last", 1);
+    cluster.timeMs += HOUR_MS;
+    assertThat(runStep()).isEqualTo(Step.SNAPSHOT);
+    cluster.log.loseRange(3, 4);
+
+    assertThat(reader.readEntries(LOG, 0, 1).join().entries().getFirst().getOffset()).isZero();
+    compactAfter(HOUR_MS);
+
+    assertThat(cluster.log.startOffset).isEqualTo(4);
+    assertThat(readContent()).isEqualTo(new Content(List.of(0L, 1L, 2L, 4L), List.of(3L)));
+  }
+
+  @Test
+  void keepsTrimmedSnapshotAfterTheTrimOffsetOfALostLogIsForgotten() {
+    changeSetting("max.compaction.lag.ms", "0");
+    appendKeys(3);
+    compactAfter(HOUR_MS);
+    appendValue("last", 1);
+    compactAfter(HOUR_MS);
+    cluster.log.entries.clear();
+    cluster.log.startOffset = 0;
+    cluster.log.gaps.add(new LogGap(0, 1000, LogGap.Kind.END));
+    cluster.log.endOffset = 1000;
+
+    assertThat(runStep()).isEqualTo(Step.TRIM);
+    assertThat(reader.readEntries(LOG, 0, 10).join().entries()).hasSize(3);
   }
 
   @Test

@@ -41,6 +41,34 @@ final class CompactedTopicTest {
         "has no snapshots");
   }
 
+  @Test
+  void keepsTheTrimOffsetAndRefusesASnapshotInsideALostEnd() {
+    applyRequest(CREATION);
+    cluster.waitUntilWhole(1000);
+    cluster.runFor(2000);
+    applyRequest(new AdminRequest.TrimCompactedLog("tariffs~snapshot", 0, 0, 500, 1));
+    int logId =
+        cluster.listTopics().stream()
+            .filter(topic -> topic.name().equals("tariffs"))
+            .findFirst()
+            .orElseThrow()
+            .logIds()
+            .getFirst();
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.nodes.forEach(ModelNode::wipeDisk);
+    cluster.nodes.forEach(ModelNode::startProcess);
+    cluster.runFor(10_000);
+    var base = (AdminResponse.Revision) cluster.sendAdmin(new AdminRequest.GetRevision());
+    applyRequest(new AdminRequest.AcceptDataLoss("tariffs", 0, 0, 0, true));
+    applyRequest(new AdminRequest.AcceptDataLoss("tariffs", 0, 0, 0, false, base.revision()));
+    cluster.runFor(2000);
+
+    assertThat(cluster.nodes.getFirst().chains.get(logId).trimOffset()).isEqualTo(500);
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.TrimCompactedLog("tariffs~snapshot", 0, 2, 900, 3)),
+        "which an accepted loss has given up");
+  }
+
   private void applyRequest(AdminRequest request) {
     assertThat(cluster.sendAdmin(request)).isInstanceOf(AdminResponse.Result.class);
   }

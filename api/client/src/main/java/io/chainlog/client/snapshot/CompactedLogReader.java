@@ -17,9 +17,9 @@ import java.util.function.Predicate;
 /**
  * Answers the queries that a log refers to its snapshot. Confined to the client's thread.
  *
- * <p>Each query takes the newest snapshot, because the retention of tombstones assumes that no
- * reader uses an older one. A compaction never removes the entry at the end offset of its snapshot,
- * so a read below the end of the log always finds an entry or a loss.
+ * <p>Each query takes the newest valid snapshot, because the retention of tombstones assumes that
+ * no reader uses an older one. A compaction never removes the entry at the end offset of its
+ * snapshot, so a read below the end of the log always finds an entry or a loss.
  */
 public final class CompactedLogReader {
   private static final int MAX_CACHED_LOGS = 256;
@@ -106,7 +106,7 @@ public final class CompactedLogReader {
       long compactedOffset,
       Function<SnapshotSearch, CompletableFuture<T>> query,
       int retryCount) {
-    return SnapshotLog.fetchState(source, log)
+    return SnapshotLog.fetchValidState(source, log, compactedOffset)
         .thenCompose(
             state ->
                 state.coversOffset(compactedOffset)

@@ -21,6 +21,25 @@ public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifes
   }
 
   /**
+   * Like {@link #fetchState(LogSource, LogName)}, but returns to the previous snapshot if the
+   * newest one still awaits its trim and was made from entries that the log has since given up. It
+   * would serve those entries, and lack the values that they replaced.
+   *
+   * @param compactedOffset what the log reported before this call
+   */
+  public static CompletableFuture<SnapshotLog> fetchValidState(
+      LogSource source, LogName compactedLog, long compactedOffset) {
+    return fetchState(source, compactedLog)
+        .thenCompose(
+            state ->
+                state.awaitsTrim(compactedOffset)
+                    ? source
+                        .getOffsetRange(compactedLog)
+                        .thenCompose(logRange -> state.selectValidState(source, logRange))
+                    : CompletableFuture.completedFuture(state));
+  }
+
+  /**
    * Returns whether the manifest's snapshot is whole and reaches {@code compactedOffset}. Only an
    * accepted data loss makes this false.
    */
@@ -29,6 +48,39 @@ public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifes
         && (manifest.firstPageOffset() == manifest.endPageOffset()
             || (manifest.firstPageOffset() >= range.startOffset()
                 && range.gaps().stream().noneMatch(this::overlapsSnapshot)));
+  }
+
+  /** An adoption can lower {@code compactedOffset} after the previous snapshot has been trimmed. */
+  private boolean awaitsTrim(long compactedOffset) {
+    return manifest.endOffset() > compactedOffset
+        && (range.startOffset() < manifest.firstPageOffset() || range.startOffset() == 0)
+        && coversOffset(compactedOffset);
+  }
+
+  private CompletableFuture<SnapshotLog> selectValidState(LogSource source, LogRange logRange) {
+    if (!awaitsTrim(logRange.getCompactedOffset())) {
+      return CompletableFuture.completedFuture(this);
+    }
+    var search = new SnapshotSearch(source, this);
+    CompletableFuture<Boolean> usesLostEntry = CompletableFuture.completedFuture(false);
+    for (LogGap gap : logRange.gaps()) {
+      if (gap.kind() != LogGap.Kind.COMPACTED && gap.fromOffset() <= manifest.endOffset()) {
+        usesLostEntry =
+            usesLostEntry.thenCompose(
+                isFound ->
+                    // The entry at the end offset has replaced values too.
+                    isFound || gap.toOffset() > manifest.endOffset()
+                        ? CompletableFuture.completedFuture(true)
+                        : search.hasEntry(gap.fromOffset(), gap.toOffset()));
+      }
+    }
+    return usesLostEntry.thenCompose(
+        isOutdated ->
+            isOutdated
+                ? findManifest(source, name, range, manifest.firstPageOffset() - 1)
+                    .thenApply(previous -> new SnapshotLog(name, range, previous))
+                    .thenCompose(previous -> previous.selectValidState(source, logRange))
+                : CompletableFuture.completedFuture(this));
   }
 
   private boolean overlapsSnapshot(LogGap gap) {

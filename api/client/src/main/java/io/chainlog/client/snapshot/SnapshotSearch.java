@@ -42,6 +42,20 @@ final class SnapshotSearch {
         .thenCompose(page -> collectRecords(new RecordAssembler(), page, isReached, maxRecords));
   }
 
+  /** Returns whether the snapshot has kept an entry of {@code [fromOffset, toOffset)}. */
+  CompletableFuture<Boolean> hasEntry(long fromOffset, long toOffset) {
+    return readRecords(fromOffset, 1)
+        .thenCompose(
+            records -> {
+              if (records.isEmpty() || records.get(0).fromOffset() >= toOffset) {
+                return CompletableFuture.completedFuture(false);
+              }
+              return records.get(0) instanceof SnapshotRecord.Loss loss
+                  ? hasEntry(loss.toOffset(), toOffset)
+                  : CompletableFuture.completedFuture(true);
+            });
+  }
+
   /** Returns the first record that {@code isReached} accepts, if there is one. */
   CompletableFuture<List<SnapshotRecord>> findRecord(Predicate<SnapshotPage.Bounds> isReached) {
     long firstPage = getManifest().firstPageOffset();

@@ -1,5 +1,8 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -95,6 +98,8 @@ final class CompactionOperations {
     if (compactedName.equals(request.topic())) {
       throw AdminException.rejectArgument("topic '%s' has no snapshots".formatted(request.topic()));
     }
+    checkSnapshotEnd(
+        request, viewFinder.apply(compactedName), viewFinder.apply(request.topic()).getChain());
     // A restore needs the whole snapshot of each trim, and the entry at the snapshot's end offset.
     if (ArchiveRules.findVerifiedOffset(state, viewFinder.apply(compactedName).log())
             <= request.endOffset()
@@ -112,6 +117,22 @@ final class CompactionOperations {
             new AdminRequest.TrimLog(request.topic(), request.log(), request.pageOffset(), false),
             viewFinder.apply(request.topic()),
             Long.MAX_VALUE));
+  }
+
+  /** A snapshot that ends in a gap lacks the values that the lost entries have replaced. */
+  private static void checkSnapshotEnd(
+      AdminRequest.TrimCompactedLog request, ChainView compacted, ChainConfiguration snapshots) {
+    boolean repeatsTrim =
+        request.endOffset() <= compacted.getChain().trimOffset()
+            || (snapshots.trimOffset() > 0 && request.pageOffset() <= snapshots.trimOffset());
+    List<OffsetRange> gaps =
+        OffsetRanges.mergeRanges(
+            compacted.listGapRanges(), ArchiveRules.listRangesWithLostIds(compacted.log()));
+    if (!repeatsTrim && OffsetRanges.findRange(gaps, request.endOffset()) != null) {
+      throw AdminException.rejectState(
+          "the snapshot of log %s ends at offset %d, which an accepted loss has given up"
+              .formatted(compacted.log().formatName(), request.endOffset()));
+    }
   }
 
   /** A lost entry of a snapshot topic is a page, so the count in a preview understates the loss. */

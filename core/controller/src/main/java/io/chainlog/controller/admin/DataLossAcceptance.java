@@ -205,6 +205,10 @@ final class DataLossAcceptance {
                 position,
                 usesArchive ? position : ownEnd,
                 gapEndOffset);
+    // The snapshot still has the entries below the trim offset, also those in the gap.
+    if (view.topic().config().isCompacted()) {
+      editor.raiseTrimOffset(view.getChain().trimOffset());
+    }
     if (usesArchive) {
       editor.extendFromArchive(archivedOffset);
       effects.add(

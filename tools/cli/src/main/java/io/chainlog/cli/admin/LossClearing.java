@@ -34,7 +34,8 @@ record LossClearing(ChainlogClient client, LogName log) implements LogSource {
           "log %s has no snapshot; wait for a compaction, or run log trim if its topic is not compacted"
               .formatted(log));
     }
-    SnapshotLog snapshots = awaitResult(SnapshotLog.fetchState(this, log));
+    SnapshotLog snapshots =
+        awaitResult(SnapshotLog.fetchValidState(this, log, range.getCompactedOffset()));
     if (!snapshots.coversOffset(range.getCompactedOffset())) {
       throw new CommandException(
           "the snapshot of log %s is damaged; repeat this after the next compaction has recovered it"
