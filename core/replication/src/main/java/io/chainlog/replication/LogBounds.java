@@ -38,7 +38,8 @@ public final class LogBounds {
   public long getStartOffset() {
     TopicDescriptor topic = table.findTopicOfLog(log.getLogId());
     long offset = log.getStartOffset();
-    if (topic != null && ArchiveReference.isServed(topic)) {
+    boolean isServed = topic != null && ArchiveReference.isServed(topic);
+    if (isServed) {
       offset = Math.min(offset, getArchiveStartOffset());
     }
     // The store keeps the whole batch at the trim offset, whose earlier entries are deleted.
@@ -47,7 +48,9 @@ public final class LogBounds {
       if (topic.config().isCompacted()) {
         offset = Math.max(offset, chain.trimOffset());
       } else if (hasExactTrims(topic)) {
-        offset = Math.max(offset, Math.min(chain.trimOffset(), log.getCommitOffset()));
+        // With a served archive, a trim deletes nothing, but the earlier ones and expiries have.
+        long deletedEndOffset = isServed ? getArchiveStartOffset() : chain.trimOffset();
+        offset = Math.max(offset, Math.min(deletedEndOffset, log.getCommitOffset()));
       }
     }
     return Math.max(offset, getFirstOffset());
@@ -176,7 +179,6 @@ public final class LogBounds {
   /** Release 1.1.0 serves whole batches, and only its own compaction trims the checkpoints. */
   private boolean hasExactTrims(TopicDescriptor topic) {
     return table.getClusterVersion() >= ClusterVersion.RELEASE_1_2
-        && !topic.archive().isEnabled()
         && !topic.name().equals(TopicNames.CHECKPOINTS);
   }
 

@@ -1,5 +1,7 @@
 package io.chainlog.simulator.scenario;
 
+import io.chainlog.cluster.admin.AdminResponse;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainMember;
@@ -182,6 +184,25 @@ class TrimScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void servesNoEntryBelowATrimOffsetInsideABatch() {
+    assertTrimIsExact(trimInsideBatch());
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void servesNoEntryBelowAnEarlierTrimOffsetAfterTheTopicGetsAnArchive() {
+    RecordBatch batch = trimInsideBatch();
+
+    var responses = new ArrayList<AdminResponse>();
+    operator.sendRequest(
+        new AdminRequest.SetArchive(Operator.TOPIC, "file:///archive", false, false),
+        responses::add);
+    runFor(2000);
+
+    assertThat(responses).singleElement().isInstanceOf(AdminResponse.Result.class);
+    assertTrimIsExact(batch);
+  }
+
+  /** Trims to offset 5, and returns the batch of the offsets 3 to 6. */
+  private RecordBatch trimInsideBatch() {
     startChain(3);
     var group = new ByteArrayOutputStream();
     for (int index = 0; index < 4; index++) {
@@ -195,7 +216,10 @@ class TrimScenarioTest extends Scenario {
     runFor(1000);
     operator.sendRequest(new AdminRequest.TrimLog(Operator.TOPIC, 0, 5, false));
     runFor(2000);
+    return batch;
+  }
 
+  private void assertTrimIsExact(RecordBatch batch) {
     for (SimulatedNode member : getMembers()) {
       assertThat(getReplica(member).getStartOffset()).isEqualTo(3);
       var range = (Response.OffsetRange) waitForResponse(queryOffsetRange(member));
