@@ -4,8 +4,12 @@ import io.chainlog.replication.MemoryLimits;
 
 /**
  * The byte limits on appends in a node's heads. A log that uses almost nothing may draw on a
- * reserve beyond the node's limit, so logs that cannot commit do not stop the others. The reserve
- * has a limit too, because one append of each log can be megabytes.
+ * reserve beyond the node's limit. The reserve has a limit too, because one append of each log can
+ * be megabytes.
+ *
+ * <p>A <em>stalled</em> log cannot commit, and must not stop the others. Its uncommitted appends
+ * must stay in memory, so the other logs do not count them, up to a bound. Its held appends are
+ * refused once they exhaust their limit.
  */
 public final class AppendBudget {
   private static final long RESERVE_THRESHOLD_BYTES = 64 << 10;
@@ -15,15 +19,24 @@ public final class AppendBudget {
     private final long logLimitBytes;
     private final long nodeLimitBytes;
     private final long reserveBytes;
+    private final long maxExemptBytes;
     private long nodeBytes;
+
+    /** The part of {@code nodeBytes} in stalled logs. */
+    private long stalledBytes;
 
     /** The part of {@code nodeBytes} in logs below the threshold. */
     private long smallLogBytes;
 
-    Limit(long logLimitBytes, long nodeLimitBytes, long reserveBytes) {
+    Limit(long logLimitBytes, long nodeLimitBytes, long reserveBytes, long maxExemptBytes) {
       this.logLimitBytes = logLimitBytes;
       this.nodeLimitBytes = nodeLimitBytes;
       this.reserveBytes = reserveBytes;
+      this.maxExemptBytes = maxExemptBytes;
+    }
+
+    boolean hasStalledBytes() {
+      return stalledBytes > 0;
     }
 
     Account openAccount() {
@@ -35,6 +48,7 @@ public final class AppendBudget {
   static final class Account {
     private final Limit limit;
     private long logBytes;
+    private boolean isStalled;
 
     private Account(Limit limit) {
       this.limit = limit;
@@ -45,9 +59,28 @@ public final class AppendBudget {
     }
 
     boolean hasCapacity() {
+      long countedBytes = countNodeBytes();
       return logBytes < RESERVE_THRESHOLD_BYTES
-          ? limit.nodeBytes < limit.nodeLimitBytes + limit.reserveBytes
-          : logBytes < limit.logLimitBytes && limit.nodeBytes < limit.nodeLimitBytes;
+          ? countedBytes < limit.nodeLimitBytes + limit.reserveBytes
+          : logBytes < limit.logLimitBytes && countedBytes < limit.nodeLimitBytes;
+    }
+
+    /** Returns whether this log is stalled, and has bytes for which no other log finds room. */
+    boolean blocksOtherLogs() {
+      return isStalled
+          && logBytes >= RESERVE_THRESHOLD_BYTES
+          && limit.nodeBytes >= limit.nodeLimitBytes + limit.reserveBytes;
+    }
+
+    void setStalled(boolean value) {
+      if (value != isStalled) {
+        limit.stalledBytes += value ? logBytes : -logBytes;
+        isStalled = value;
+      }
+    }
+
+    private long countNodeBytes() {
+      return limit.nodeBytes - (isStalled ? 0 : Math.min(limit.stalledBytes, limit.maxExemptBytes));
     }
 
     /**
@@ -56,7 +89,7 @@ public final class AppendBudget {
      */
     boolean hasCapacity(boolean isBulk, long principalBytes) {
       int eighthCount = 8 - (isBulk ? 1 : 0) - (principalBytes > limit.logLimitBytes / 32 ? 1 : 0);
-      return logBytes < RESERVE_THRESHOLD_BYTES
+      return (logBytes < RESERVE_THRESHOLD_BYTES && !isStalled)
           ? hasCapacity()
           : logBytes < limit.logLimitBytes / 8 * eighthCount
               && limit.nodeBytes < limit.nodeLimitBytes / 8 * eighthCount;
@@ -82,6 +115,7 @@ public final class AppendBudget {
       logBytes += byteCount;
       limit.smallLogBytes += getSmallLogBytes();
       limit.nodeBytes += byteCount;
+      limit.stalledBytes += isStalled ? byteCount : 0;
     }
 
     long getBytes() {
@@ -101,7 +135,8 @@ public final class AppendBudget {
 
   public AppendBudget(MemoryLimits limits) {
     long unitBytes = limits.getAppendUnitBytes();
-    uncommitted = new Limit(unitBytes, 2 * unitBytes, limits.getAppendReserveBytes());
-    held = new Limit(3 * unitBytes, 4 * unitBytes, limits.getAppendReserveBytes());
+    long reserveBytes = limits.getAppendReserveBytes();
+    uncommitted = new Limit(unitBytes, 2 * unitBytes, reserveBytes, 2 * unitBytes + reserveBytes);
+    held = new Limit(3 * unitBytes, 4 * unitBytes, reserveBytes, /* maxExemptBytes= */ 0);
   }
 }

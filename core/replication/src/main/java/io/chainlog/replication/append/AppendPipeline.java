@@ -14,6 +14,7 @@ import io.chainlog.replication.metrics.AppendStageTimer;
 import io.chainlog.replication.metrics.AppendTimer;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -29,6 +30,11 @@ public final class AppendPipeline {
    * oldest of a backlog while the head admits the others.
    */
   private static final int BACKLOG_SLICE_COUNT = 256;
+
+  private static final String REDIRECTION_MESSAGE = "the head has changed";
+
+  /** After this time without a commit, a log counts as stalled in the {@link AppendBudget}. */
+  private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final AppendServices services;
   private final AppendSequencer sequencer;
@@ -120,6 +126,10 @@ public final class AppendPipeline {
       return;
     }
     services.sealPacer().recordAppend(activity, connection);
+    // An idle log with the same failed member must not take what is left for the others.
+    if (services.appendBudget().uncommitted.hasStalledBytes()) {
+      updateStall();
+    }
     boolean bulk = waiting.isBulk(connection, append);
     boolean admitting =
         waiting.isEmpty()
@@ -184,8 +194,20 @@ public final class AppendPipeline {
       waiting.removeAbandonedAppends(this::releaseAppend);
       clientQueues.removeAbandonedAppends(this::releaseAppend);
     }
+    updateStall();
+    if (heldAccount.blocksOtherLogs()) {
+      removeHeldAppends(
+          ErrorCode.OVERLOADED, "the log cannot commit, and the head's queue is full");
+    }
     sequencer.shrinkUnusedBuffer();
     services.quotas().handleTick();
+  }
+
+  private void updateStall() {
+    boolean isStalled =
+        role.getUnexplainedStallNanos() >= STALL_TIMEOUT_NANOS || role.hasFailedMember();
+    sequencer.setStalled(isStalled);
+    heldAccount.setStalled(isStalled);
   }
 
   public List<SenderRate> getHeaviestSenders() {
@@ -278,14 +300,20 @@ public final class AppendPipeline {
   }
 
   private void redirectHeldAppends() {
-    Consumer<HeldAppend> redirection =
+    removeHeldAppends(ErrorCode.NOT_HEAD, REDIRECTION_MESSAGE);
+  }
+
+  private void removeHeldAppends(ErrorCode code, String message) {
+    Consumer<HeldAppend> refusal =
         held -> {
           releaseAppend(held);
-          redirectAppend(held.connection, held.append);
+          services
+              .refuser()
+              .refuseAppend(held.connection, held.append, Stage.ARRIVAL, code, message);
         };
-    clientQueues.removeAppends(redirection);
+    clientQueues.removeAppends(refusal);
     for (HeldAppend held; (held = waiting.pollAppend(_ -> true)) != null; ) {
-      redirection.accept(held);
+      refusal.accept(held);
     }
   }
 
@@ -333,7 +361,6 @@ public final class AppendPipeline {
   private void redirectAppend(ClientConnection connection, AppendView append) {
     services
         .refuser()
-        .refuseAppend(
-            connection, append, Stage.ARRIVAL, ErrorCode.NOT_HEAD, "the head has changed");
+        .refuseAppend(connection, append, Stage.ARRIVAL, ErrorCode.NOT_HEAD, REDIRECTION_MESSAGE);
   }
 }

@@ -73,6 +73,10 @@ final class AppendSequencer {
     return account.hasCapacity() && hasReservedOffsets(1);
   }
 
+  void setStalled(boolean isStalled) {
+    account.setStalled(isStalled);
+  }
+
   /** Returns whether the controllers have reserved the next {@code entryCount} offsets. */
   boolean hasReservedOffsets(int entryCount) {
     return entries.getEndOffset() <= reservedOffset - entryCount;

@@ -6,6 +6,7 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.Suspicion;
 import io.chainlog.protocol.InvariantViolationError;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.replication.ClusterClock;
@@ -142,6 +143,16 @@ public final class MemberRole implements EpochRole {
       }
     }
     return stallNanos;
+  }
+
+  public boolean hasFailedMember() {
+    for (ChainMember member : members) {
+      Suspicion suspicion = services.health().findSuspicion(member.identity());
+      if (suspicion != null && suspicion.severity() == Suspicion.Severity.FAILED) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether the epoch is active and no heartbeat round is in flight. */

@@ -51,6 +51,42 @@ final class AppendBudgetTest {
     assertThat(admittedCount).isEqualTo(6);
   }
 
+  @Test
+  void exemptsABoundedAmountOfStalledBytesForOtherLogsOnly() {
+    var budget = new AppendBudget(new MemoryLimits(128 << 20));
+    AppendBudget.Account stalled = budget.uncommitted.openAccount();
+    stalled.addBytes(6 << 20);
+    AppendBudget.Account other = budget.uncommitted.openAccount();
+    assertThat(other.hasCapacity()).isFalse();
+
+    stalled.setStalled(true);
+    assertThat(fillAccount(budget.uncommitted)).isEqualTo(2 << 20);
+    AppendBudget.Account idle = budget.uncommitted.openAccount();
+    idle.setStalled(true);
+    assertThat(idle.hasCapacity()).isFalse();
+
+    stalled.addBytes(4 << 20);
+    assertThat(other.hasCapacity()).isFalse();
+    stalled.releaseAll();
+    assertThat(budget.uncommitted.hasStalledBytes()).isFalse();
+  }
+
+  @Test
+  void leavesTheReserveOfHeldAppendsToLogsThatCanCommit() {
+    var budget = new AppendBudget(new MemoryLimits(128 << 20));
+    AppendBudget.Account stalled = budget.held.openAccount();
+    stalled.setStalled(true);
+    stalled.addBytes(8 << 20);
+    AppendBudget.Account other = budget.held.openAccount();
+    assertThat(other.hasCapacity(/* isBulk= */ true, 0)).isTrue();
+    assertThat(stalled.blocksOtherLogs()).isFalse();
+
+    other.setStalled(true);
+    assertThat(other.hasCapacity(/* isBulk= */ true, 0)).isFalse();
+    stalled.addBytes(2 << 20);
+    assertThat(stalled.blocksOtherLogs()).isTrue();
+  }
+
   private static long fillAccount(AppendBudget.Limit limit) {
     AppendBudget.Account account = limit.openAccount();
     long byteCount = 0;

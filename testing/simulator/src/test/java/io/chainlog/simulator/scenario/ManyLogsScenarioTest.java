@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.invariant.RequestKey;
 import io.chainlog.simulator.workload.Payloads;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** The cost of failure detection, and the choice of standbys, with several logs. */
@@ -53,6 +56,34 @@ class ManyLogsScenarioTest extends LoadScenario {
     assertThat(cluster.getChains())
         .extracting(chain -> chain.learners().size())
         .containsExactly(0, 0, 1);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void acknowledgesLargeAppendsWhileLogsThatCannotCommitFillTheHeadsBudget() {
+    cluster = new SimulatedCluster(loop, new ClusterShape(3, 3, 30, 3, 3, 200_000, 1_000_000));
+    cluster.getNodes().forEach(node -> node.setMaxHeapBytes(8 << 20));
+    startCluster();
+    network.dropMessages(
+        (_, _, message) ->
+            message instanceof PeerMessage.Replicate replicate && replicate.logId() != LOG_ID);
+    for (int round = 0; round < 5; round++) {
+      cluster.getChains().stream().skip(1).forEach(this::sendLargeAppend);
+      runFor(100);
+    }
+    runFor(1500);
+
+    for (int count = 0; count < 5; count++) {
+      List<Response> responses = sendLargeAppend(getChain());
+      runFor(200);
+      assertThat(responses).singleElement().isInstanceOf(Response.Acknowledged.class);
+    }
+  }
+
+  private List<Response> sendLargeAppend(ChainConfiguration chain) {
+    byte[] entry = EntryFormat.encodeEntry(new byte[] {'h'}, createRequestId(), new byte[70_000]);
+    return client.sendRequest(
+        cluster.getMembers(chain).getFirst(),
+        id -> new Request.Append(id, chain.logId(), Request.NO_REQUEST_ID, entry));
   }
 
   private void startLogs(int logCount) {

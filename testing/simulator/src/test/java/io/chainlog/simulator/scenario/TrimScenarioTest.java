@@ -1,13 +1,12 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.cluster.admin.AdminResponse;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.RecordBatch;
@@ -20,6 +19,7 @@ import io.chainlog.simulator.invariant.RequestKey;
 import io.chainlog.simulator.workload.Payloads;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
