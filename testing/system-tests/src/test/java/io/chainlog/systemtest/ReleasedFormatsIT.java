@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,10 +45,12 @@ final class ReleasedFormatsIT {
   @MethodSource("listFixtures")
   void opensDirectoriesWhole(Path fixture) throws IOException {
     unpackFixture(fixture);
+    // A file that is being rewritten has a second copy of its entries.
     assertThat(
-            Cli.createCli(directory)
-                .runCommand("node dump node-0/data --entries --log-id 0")
-                .getLines())
+            Set.copyOf(
+                Cli.createCli(directory)
+                    .runCommand("node dump node-0/data --entries --log-id 0")
+                    .getLines()))
         .hasSize(1002);
 
     try (var cluster =
