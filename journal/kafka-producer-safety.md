@@ -32,8 +32,8 @@ A Metadata version on the connection does not help, because a producer's connect
 | Sarama (by its source; not run) | 0 | Unset | |
 | librdkafka | 0 | Set | ApiVersions 0 or 3 on each connection |
 
-I assumed that kafka-python writes -1, and a run with `api_version=(2, 1)` was refused. Its correlation ids tell it apart.
-kafkajs starts at 0, but keeps counting when it reconnects. A connection that it reopens after exactly one request therefore escapes the checks.
+I assumed that kafka-python writes -1, and a run with `api_version=(2, 1)` was refused. Its correlation ids seemed to tell it apart.
+kafkajs starts at 0, but keeps counting when it reconnects. A connection that it reopens after exactly one request therefore escaped the checks, so [both are now refused](bugs/kafkajs-admitted-after-reconnection.md).
 
 ## acks=0
 

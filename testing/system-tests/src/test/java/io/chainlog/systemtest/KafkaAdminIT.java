@@ -96,12 +96,38 @@ final class KafkaAdminIT {
     createTopic("mirrored", Map.of());
     createTopic("billing-counts-changelog", Map.of());
 
-    produceRecord("mirrored", CONNECT_TASK, KEY);
+    produceRecord("mirrored", Map.of("client.id", "connector-producer-scans-0"), KEY);
     produceRecord("billing-counts-changelog", Map.of(), KEY);
     assertThatThrownBy(() -> produceRecord("mirrored", NO_IDEMPOTENCE, null))
         .hasMessageContaining("set enable.idempotence=true");
     assertThatThrownBy(() -> produceRecord("mirrored", Map.of(), KEY))
         .hasMessageContaining("partition 1, not 0");
+  }
+
+  @Test
+  void admitsNoProducerWithoutIdempotenceByDefault() throws Exception {
+    createTopic("sourced", Map.of());
+    createTopic("store", Map.of("cleanup.policy", "compact"));
+    createTopic("opted-out", Map.of("kafka.allow.non.idempotent", "connect"));
+
+    for (String topic : List.of("sourced", "store")) {
+      assertThatThrownBy(() -> produceRecord(topic, CONNECT_TASK, null))
+          .hasMessageContaining("set enable.idempotence=true")
+          .hasMessageContaining(topic + " kafka.allow.non.idempotent=true");
+    }
+    produceRecord("opted-out", CONNECT_TASK, null);
+  }
+
+  @Test
+  void admitsAnyPartitionInTheTopicsOfAForeignKeyJoin() throws Exception {
+    for (String topic :
+        List.of(
+            "app-KTABLE-FK-JOIN-SUBSCRIPTION-RESPONSE-0000000013-topic",
+            "app-depots-subscription-registration-topic")) {
+      createTopic(topic, Map.of());
+
+      assertThat(produceRecord(topic, Map.of(), KEY)).isNotNegative();
+    }
   }
 
   @Test

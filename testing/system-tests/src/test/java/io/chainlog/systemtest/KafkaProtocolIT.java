@@ -59,6 +59,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The request sequences that Kafka's clients send after errors, and slow connections. */
 final class KafkaProtocolIT {
@@ -129,6 +131,55 @@ final class KafkaProtocolIT {
     assertThat(produceValue(0, 5, "first")).isEqualTo(Errors.NONE);
 
     assertThat(readValues()).containsExactly("first", "second");
+  }
+
+  @Test
+  void storesNoAbandonedBatchAfterALaterOne() throws Exception {
+    startCluster(1, 1);
+    produceUntilStored(0, 0, "first");
+    KafkaSocket abandoned = socket;
+    socket = openSocket(0);
+    produceUntilStored(0, 2, "latest");
+
+    // The kernel retransmits the requests of a closed connection.
+    socket = abandoned;
+    assertThat(produceValue(0, 1, "expired")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+
+    assertThat(produceValue(0, 0, "first")).as("a stored batch").isEqualTo(Errors.NONE);
+    assertThat(readValues()).containsExactly("first", "latest");
+  }
+
+  @Test
+  void continuesAfterAGapWhenRetriesOfKafkaJsHaveNewTimestamps() throws Exception {
+    startCluster(1, 1);
+    socket.setClientId("scanner-awaits-sends");
+
+    assertThat(produceAsKafkaJs(5)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceAsKafkaJs(5)).isEqualTo(Errors.NONE);
+    assertThat(readValues()).containsExactly("scan");
+  }
+
+  @Test
+  void refusesKafkaJsOnAConnectionThatItReopensAfterOneRequest() throws Exception {
+    startCluster(1, 1);
+    socket.setCorrelationId(1);
+
+    assertThat(produceAsKafkaJs(0)).isEqualTo(Errors.POLICY_VIOLATION);
+  }
+
+  private Errors produceAsKafkaJs(int sequence) throws IOException {
+    MemoryRecords batch =
+        MemoryRecords.withIdempotentRecords(
+            /* initialOffset= */ 0,
+            Compression.NONE,
+            PRODUCER_ID,
+            (short) 0,
+            sequence,
+            /* partitionLeaderEpoch= */ 0,
+            new SimpleRecord(recordTimestampMs++, "scan".getBytes(UTF_8)));
+    var response = socket.callApi(createRequest(batch), 7, new ProduceResponseData());
+    return Errors.forCode(
+        response.responses().iterator().next().partitionResponses().getFirst().errorCode());
   }
 
   @Test
@@ -331,13 +382,18 @@ final class KafkaProtocolIT {
         .containsExactly("Dead");
   }
 
-  @Test
-  void refusesRenumberedBatchesThatMayBeStored() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"librdkafka", "apache-kafka-java"})
+  void refusesRenumberedBatchesThatMayBeStored(String softwareName) throws Exception {
     startCluster(1, 1);
     // The producer loses these responses with its connection.
     assertThat(sendBatch(createRequest(0, 0, "a", "b", "c")).errorCode()).isZero();
     assertThat(sendBatch(createRequest(0, 3, "d", "e")).errorCode()).isZero();
     socket = openSocket(0);
+    socket.callApi(
+        new ApiVersionsRequestData().setClientSoftwareName(softwareName),
+        3,
+        new ApiVersionsResponseData());
 
     // Record "a" has expired at the producer.
     assertThat(sendBatch(createRequest(1, 0, "b", "c")).errorCode())
@@ -474,6 +530,19 @@ final class KafkaProtocolIT {
     assertThat(produceValue(2, 0, "c")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
     assertThat(produceValue(3, 0, "d")).isEqualTo(Errors.NONE);
     assertThat(readValues()).containsExactly("c", "d");
+  }
+
+  @Test
+  void storesALaterRecordOfANewEpochAfterATrimAndAReconnection() throws Exception {
+    startCluster(1, 1);
+    produceUntilStored(0, 0, "first");
+    produceUntilStored(0, 1, "second");
+    runCommand("log trim --log 0 --before 1 --yes");
+    Clusters.createWait("the trim").until(() -> produceValue(0, 0, "first") != Errors.NONE);
+    socket = openSocket(0);
+    recordTimestampMs++;
+
+    assertThat(produceValue(1, 0, "third")).isEqualTo(Errors.NONE);
   }
 
   @Test

@@ -50,8 +50,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Kafka Streams, distributed Connect and MirrorMaker 2. They create their own topics, and have no
- * setting for chainlog. Their only topic configs make compaction prompt.
+ * Kafka Streams, distributed Connect and MirrorMaker 2. They create their own topics. Workers have
+ * the settings of docs/kafka.md, and the other topic configs make compaction prompt.
  */
 final class KafkaToolsIT {
   private static final int PARTITION_COUNT = 2;
@@ -115,6 +115,7 @@ final class KafkaToolsIT {
             List.of(
                 "bootstrap.servers=" + String.join(",", cluster.getKafkaBootstrap()),
                 "group.id=connect",
+                "producer.enable.idempotence=true",
                 "listeners=" + workerUrl,
                 "key.converter=org.apache.kafka.connect.storage.StringConverter",
                 "value.converter=org.apache.kafka.connect.storage.StringConverter",
@@ -162,6 +163,7 @@ final class KafkaToolsIT {
                   "old.bootstrap.servers=" + String.join(",", source.getKafkaBootstrap()),
                   "new.bootstrap.servers=" + String.join(",", cluster.getKafkaBootstrap()),
                   "old->new.enabled=true",
+                  "new.producer.enable.idempotence=true",
                   "new->old.emit.heartbeats.enabled=false",
                   "offset-syncs.topic.location=target",
                   "offset.storage.partitions=1",
@@ -313,7 +315,14 @@ final class KafkaToolsIT {
 
   private Process startWorker(String mainClass, List<String> settings) throws IOException {
     Path file = Files.write(directory.resolve("worker.properties"), settings);
-    Files.write(file, List.of("plugin.discovery=service_load"), StandardOpenOption.APPEND);
+    Files.write(
+        file,
+        List.of(
+            "plugin.discovery=service_load",
+            "config.storage.kafka.allow.non.idempotent=true",
+            "offset.storage.kafka.allow.non.idempotent=true",
+            "status.storage.kafka.allow.non.idempotent=true"),
+        StandardOpenOption.APPEND);
     Process worker =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
@@ -35,6 +36,11 @@ final class TopicConfigs {
   private static final String TIMESTAMP_TYPE = "message.timestamp.type";
   private static final String COMPRESSION_TYPE = "compression.type";
   private static final long UNLIMITED = -1;
+
+  /** The last alternative is for a foreign-key join, whose generated names are in upper case. */
+  private static final Pattern STREAMS_TOPIC_SUFFIX =
+      Pattern.compile(
+          "-(changelog|repartition|(?i:subscription-(registration|response))(-\\d+)?-topic)$");
 
   private TopicConfigs() {}
 
@@ -86,8 +92,7 @@ final class TopicConfigs {
           return request.withConfig(
               view.getClusterVersion() < ClusterVersion.RELEASE_1_2
                   ? TopicConfig.NONE
-                  : chooseToolDefaults(topic.name(), TopicConfig.NONE.applyChanges(given))
-                      .applyChanges(given));
+                  : chooseToolDefaults(topic.name()).applyChanges(given));
         });
   }
 
@@ -123,16 +128,14 @@ final class TopicConfigs {
 
   /**
    * Returns what the tools need that create their own topics, and have no way to pass chainlog's
-   * settings. Connect's tasks, MirrorMaker's included, have no idempotence by default and keep a
-   * source's partitions. Streams writes its internal topics to the partition of the task. The
-   * stores of Connect and of schema registries are compacted topics, and cannot enable idempotence.
+   * settings. Connect's tasks, MirrorMaker's included, keep a source's partitions. Streams writes
+   * its internal topics to the partition of the task. No default admits a producer without
+   * idempotence, whose retries would store records twice.
    */
-  private static TopicConfig chooseToolDefaults(String topic, TopicConfig given) {
-    boolean belongsToStreams = topic.endsWith("-changelog") || topic.endsWith("-repartition");
+  private static TopicConfig chooseToolDefaults(String topic) {
+    boolean belongsToStreams = STREAMS_TOPIC_SUFFIX.matcher(topic).find();
     return TopicConfig.createChanges(
         Map.of(
-            TopicSetting.ALLOW_NON_IDEMPOTENT.getKey(),
-            given.isCompacted() && !belongsToStreams ? "true" : TopicSetting.CONNECT_SCOPE,
             TopicSetting.ALLOW_ANY_PARTITION.getKey(),
             belongsToStreams ? "true" : TopicSetting.CONNECT_SCOPE));
   }

@@ -39,11 +39,19 @@ final class BatchOrder {
   /**
    * Runs {@code appender}. Its permanent failure is reported as a retryable one while an earlier
    * batch may be unresolved, because the producer would send that batch again in a new epoch.
+   *
+   * @param rebuildsRetries whether each attempt has new timestamps, and so a new checksum. Such a
+   *     producer awaits each batch, so its sequence and record count identify a repetition.
    */
-  CompletableFuture<Long> submitBatch(DefaultRecordBatch header, Appender appender) {
+  CompletableFuture<Long> submitBatch(
+      DefaultRecordBatch header, boolean rebuildsRetries, Appender appender) {
     short epoch = header.producerEpoch();
     int sequence = header.baseSequence();
-    boolean isRepeated = recordChecksum(header.checksum());
+    boolean isRepeated =
+        recordChecksum(
+            rebuildsRetries
+                ? (long) header.countOrNull() << Integer.SIZE | sequence
+                : header.checksum());
     Batch previous = lastBatch != null && lastBatch.epoch() == epoch ? lastBatch : null;
     boolean isOldest = isRepeated && previous != null && previous.computeDistance(sequence) <= 0;
     CompletableFuture<Boolean> isPredecessorResolved =

@@ -3,6 +3,7 @@ package io.chainlog.kafka.data;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.memory.MemoryPool;
@@ -14,6 +15,7 @@ import io.chainlog.kafka.server.ProduceScheduler;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.EntryGroups;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.Permissions;
 import io.netty.channel.Channel;
@@ -73,6 +75,7 @@ public final class ProduceApi {
   private final MemoryPool memory;
   private final ProducePolicy policy;
   private final PendingAppends pendingAppends;
+  private final StoredRuns storedRuns = new StoredRuns();
   private final SecureRandom random = new SecureRandom();
 
   /** The bytes of the request that is being converted, which happens in one call. */
@@ -185,6 +188,14 @@ public final class ProduceApi {
                 // The closed connection makes the producer refresh its metadata.
                 throw error.exception();
               }
+              ErrorCode code = ChainlogException.findErrorCode(failure);
+              if (code == ErrorCode.PERMISSION_DENIED) {
+                policy.logCertificateRefusal(log);
+              }
+              if (code == ErrorCode.QUOTA_EXCEEDED
+                  && exchange.getProfile().countsProduceRetries()) {
+                error = Errors.NOT_LEADER_OR_FOLLOWER;
+              }
               if (error == Errors.DUPLICATE_SEQUENCE_NUMBER
                   && !exchange.getProfile().acceptsDuplicateSequenceError(exchange.getVersion())) {
                 // The batch fails too, but the producer takes a new id.
@@ -280,7 +291,10 @@ public final class ProduceApi {
             exchange.getSender());
     return stream
         .getOrder()
-        .submitBatch(header, isOldest -> stream.convertAndAppend(fields, converter, isOldest));
+        .submitBatch(
+            header,
+            exchange.getProfile().rebuildsRetries(exchange.getVersion(), header),
+            isOldest -> stream.convertAndAppend(fields, converter, isOldest));
   }
 
   /**
@@ -389,17 +403,18 @@ public final class ProduceApi {
 
   private ProducerStream getStream(KafkaExchange exchange, TopicDescriptor topic, StreamKey key) {
     return getStreams(exchange.getChannel())
-        .computeIfAbsent(
-            key, _ -> createStream(exchange, key, new LogName(topic.name(), key.partition())));
+        .computeIfAbsent(key, _ -> createStream(key, new LogName(topic.name(), key.partition())));
   }
 
-  private ProducerStream createStream(KafkaExchange exchange, StreamKey key, LogName log) {
+  private ProducerStream createStream(StreamKey key, LogName log) {
+    String clientId =
+        key.userName() + "#" + (key.producerId() < 0 ? chooseProducerId() : key.producerId());
     return new ProducerStream(
         cluster,
         pendingAppends,
         log,
-        key.userName() + "#" + (key.producerId() < 0 ? chooseProducerId() : key.producerId()),
-        exchange.getProfile().renumbersUnresolvedBatches());
+        clientId,
+        new RenumberingGuard(cluster, storedRuns, key.topicId(), log, clientId));
   }
 
   private long chooseProducerId() {

@@ -31,6 +31,7 @@ final class ProduceErrors {
       // kafka-python reuses a failed batch's sequence, and takes a new id only after this code.
       case REQUEST_ID_REUSED -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
       case INVALID_ARGUMENT -> Errors.INVALID_RECORD;
+      case PERMISSION_DENIED -> Errors.TOPIC_AUTHORIZATION_FAILED;
       case UNKNOWN_TOPIC, UNKNOWN_LOG -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
       // This includes UNSUPPORTED_VERSION from a head that has yet to learn of a finalized upgrade.
       default -> Errors.REQUEST_TIMED_OUT;

@@ -39,6 +39,7 @@ public final class ProducePolicy {
     CONCURRENT_CALLS,
     MISSING_KEY,
     WRONG_PARTITION,
+    LIMITED_CERTIFICATE,
     UNREPORTED_FAILURE
   }
 
@@ -73,7 +74,7 @@ public final class ProducePolicy {
     if (rebuildsRetries && !exchange.getClientId().contains(AWAITED_SENDS_MARKER)) {
       throw createRefusal(
           Cause.CONCURRENT_CALLS,
-          "kafkajs reorders or repeats concurrent calls to topic %s when it retries them; await each send, and state that with a clientId that contains '%s'"
+          "kafkajs reorders or repeats concurrent calls to topic %s when it retries them; await each send, and state that with a clientId that contains '%s'; if the client is kafka-python, remove its api_version"
               .formatted(topic.name(), AWAITED_SENDS_MARKER));
     }
     boolean needsKey = rebuildsRetries && topic.logIds().size() > 1;
@@ -120,6 +121,14 @@ public final class ProducePolicy {
           "A Kafka batch with acks=0 for log={} failed, and its producer cannot be told: {}",
           TopicNames.PATTERN.matcher(log.topic()).matches() ? log : "(invalid name)",
           Results.unwrapFailure(failure).toString());
+    }
+  }
+
+  void logCertificateRefusal(LogName log) {
+    if (claimLogInterval(Cause.LIMITED_CERTIFICATE)) {
+      LOGGER.warn(
+          "Refused a Kafka producer: this gateway's certificate allows no appends to topic={}",
+          log.topic());
     }
   }
 

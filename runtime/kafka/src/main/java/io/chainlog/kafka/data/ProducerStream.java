@@ -47,7 +47,6 @@ final class ProducerStream {
   private final PendingAppends pendingAppends;
   private final BatchOrder order = new BatchOrder();
   private final RenumberingGuard guard;
-  private final boolean renumbersBatches;
   private final LogName log;
   private final String clientId;
 
@@ -62,15 +61,13 @@ final class ProducerStream {
   /** The sequence of the next batch of a producer that has no sequences of its own. */
   private int nextSequence;
 
-  /** {@code renumbersBatches} says whether the client needs a {@link RenumberingGuard}. */
   ProducerStream(
       ClusterAccess cluster,
       PendingAppends pendingAppends,
       LogName log,
       String clientId,
-      boolean renumbersBatches) {
-    this.renumbersBatches = renumbersBatches;
-    guard = new RenumberingGuard(cluster, log, clientId);
+      RenumberingGuard guard) {
+    this.guard = guard;
     this.pendingAppends = pendingAppends;
     this.cluster = cluster;
     this.log = log;
@@ -122,8 +119,7 @@ final class ProducerStream {
     try {
       return appendBatch(header, converter.get(), isOldest);
     } catch (ApiException refusal) {
-      if (renumbersBatches
-          && header.epoch() > 0
+      if (header.epoch() > 0
           && (header.sequence() == 0 || isOldest)
           && ProduceErrors.isPermanent(refusal)) {
         return guard.refuseBatch(header.epoch(), refusal);
@@ -154,21 +150,22 @@ final class ProducerStream {
               long previousId =
                   isOldest ? Request.NO_REQUEST_ID : SequenceNumbers.findPreviousId(requestId);
               boolean mayRepeatRecords =
-                  renumbersBatches
-                      && epoch > 0
+                  epoch > 0
                       && previousId == Request.NO_REQUEST_ID
                       && SequenceNumbers.precedesEpoch(highestId, epoch);
-              // The head refuses a delayed batch once a later epoch may have repeated its records.
-              long epochEndId = SequenceNumbers.computeLastId(epoch);
+              // The head refuses a delayed batch once a later one is stored. That one may repeat
+              // its
+              // records in a new epoch, or may have passed it after the producer gave it up.
+              long maxEarlierId = requestId - 1;
               return (mayRepeatRecords
                       ? guard.checkBatch(epoch, entries, header.firstTimestampMs())
-                      : CompletableFuture.completedFuture(epochEndId))
+                      : CompletableFuture.completedFuture(maxEarlierId))
                   .thenCompose(
                       maxPriorId ->
                           appendGroup(
                               requestId,
                               previousId,
-                              Math.min(maxPriorId, epochEndId),
+                              Math.min(maxPriorId, maxEarlierId),
                               entries,
                               header,
                               previousResult));
@@ -198,7 +195,14 @@ final class ProducerStream {
                 ChainlogException.findErrorCode(failure) != ErrorCode.PREDECESSOR_MISSING
                     ? CompletableFuture.failedFuture(failure)
                     : previousResult
-                        .exceptionallyCompose(_ -> CompletableFuture.failedFuture(failure))
+                        .exceptionallyCompose(
+                            previousFailure ->
+                                // Batches behind one that a quota refuses are retried as often.
+                                CompletableFuture.failedFuture(
+                                    ChainlogException.findErrorCode(previousFailure)
+                                            == ErrorCode.QUOTA_EXCEEDED
+                                        ? previousFailure
+                                        : failure))
                         .thenCompose(_ -> attempt.get()))
         .thenApplyAsync(
             offset -> {

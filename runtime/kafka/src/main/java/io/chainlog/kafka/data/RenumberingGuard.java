@@ -20,9 +20,10 @@ import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Refuses the first batch of a producer's new epoch if it may repeat stored records. librdkafka
- * raises its epoch after any failed record, and renumbers all batches without a response. Such a
- * batch cannot be told from new, equal records, so it is neither stored nor acknowledged. There is
- * one guard for each {@link ProducerStream}. Confined to the gateway's loop.
+ * raises its epoch after any failed record, Java's client after an expired batch, and both renumber
+ * all batches without a response. Such a batch cannot be told from new, equal records, so it is
+ * neither stored nor acknowledged. There is one guard for each {@link ProducerStream}. Confined to
+ * the gateway's loop.
  *
  * <p>Each refusal raises the epoch of all partitions, which could then refuse equal records in turn
  * for ever. Two rules end that. A renumbered record keeps its timestamp, so one with a later
@@ -31,19 +32,13 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class RenumberingGuard {
   /** An idempotent producer has at most this many batches of a partition without a response. */
-  private static final int MAX_UNRESOLVED_BATCH_COUNT = 5;
+  static final int MAX_UNRESOLVED_BATCH_COUNT = 5;
 
   private static final long REFUSAL_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Consecutive batches that this connection has stored, and their highest producer timestamp. */
-  private record AcknowledgedRun(long firstId, long lastId, int batchCount, long maxTimestampMs) {
-    static final AcknowledgedRun EMPTY =
-        new AcknowledgedRun(0, Request.NO_REQUEST_ID, 0, Long.MIN_VALUE);
-  }
-
   /**
    * The number of the producer's last records that were read, whether one was equal, and how many
-   * trimmed or lost batches before them may be unresolved.
+   * unreadable batches before them may be unresolved.
    */
   private record Comparison(long recordCount, boolean hasMatch, long unreadableBatchCount) {
     static final Comparison EMPTY = new Comparison(0, false, 0);
@@ -57,8 +52,11 @@ final class RenumberingGuard {
   private final LogName log;
   private final String clientId;
 
-  /** These batches can still be unresolved, because a producer can ignore a late response. */
-  private AcknowledgedRun run = AcknowledgedRun.EMPTY;
+  private final StoredRuns runs;
+  private final StoredRuns.ProducerLog producerLog;
+
+  /** The last id that this connection has acknowledged. A producer can ignore a late response. */
+  private long acknowledgedId = Request.NO_REQUEST_ID;
 
   private long backoffEndNanos = System.nanoTime();
 
@@ -71,22 +69,18 @@ final class RenumberingGuard {
   /** The refusals for unreadable batches. Each ends at least the rest of one former batch. */
   private long refusedBatchCount;
 
-  RenumberingGuard(ClusterAccess cluster, LogName log, String clientId) {
+  RenumberingGuard(
+      ClusterAccess cluster, StoredRuns runs, long topicId, LogName log, String clientId) {
     this.cluster = cluster;
+    this.runs = runs;
+    producerLog = new StoredRuns.ProducerLog(clientId, topicId, log.index());
     this.log = log;
     this.clientId = clientId;
   }
 
   void recordAcknowledgement(long firstId, byte[] entries, long maxTimestampMs) {
-    long lastId = firstId + EntryGroups.streamEntryIndexes(entries).count() - 1;
-    run =
-        firstId == run.lastId() + 1
-            ? new AcknowledgedRun(
-                run.firstId(),
-                lastId,
-                Math.min(run.batchCount() + 1, MAX_UNRESOLVED_BATCH_COUNT),
-                Math.max(run.maxTimestampMs(), maxTimestampMs))
-            : new AcknowledgedRun(firstId, lastId, 1, maxTimestampMs);
+    acknowledgedId = firstId + EntryGroups.streamEntryIndexes(entries).count() - 1;
+    runs.recordBatch(producerLog, firstId, acknowledgedId, maxTimestampMs);
   }
 
   /**
@@ -116,7 +110,7 @@ final class RenumberingGuard {
         .getHighestRequestId(log, clientId)
         .thenApplyAsync(
             highestId -> {
-              throw highestId != run.lastId() && SequenceNumbers.precedesEpoch(highestId, epoch)
+              throw highestId != acknowledgedId && SequenceNumbers.precedesEpoch(highestId, epoch)
                   ? Errors.UNKNOWN_SERVER_ERROR.exception(
                       "the batch may repeat stored records, and is refused: "
                           + refusal.getMessage())
@@ -149,6 +143,7 @@ final class RenumberingGuard {
 
   private CompletableFuture<Comparison> compareLastBatches(
       long highestId, byte[] entries, long firstTimestampMs) {
+    StoredRuns.Run run = runs.getRun(producerLog);
     if (highestId != run.lastId() || firstTimestampMs <= run.maxTimestampMs()) {
       return compareBatches(highestId, entries, MAX_UNRESOLVED_BATCH_COUNT);
     }
@@ -193,7 +188,9 @@ final class RenumberingGuard {
         .exceptionallyCompose(
             failure -> {
               ErrorCode code = ChainlogException.findErrorCode(failure);
-              return code != null && code.isRequestIdRetired()
+              // A gateway's certificate may allow only appends.
+              return code == ErrorCode.PERMISSION_DENIED
+                      || (code != null && code.isRequestIdRetired())
                   ? unreadable
                   : CompletableFuture.failedFuture(failure);
             });

@@ -33,10 +33,6 @@ final class SequenceNumbers {
     return requestId >> EPOCH_SHIFT < epoch;
   }
 
-  static long computeLastId(short epoch) {
-    return ((long) epoch << EPOCH_SHIFT) | COUNTER_MASK;
-  }
-
   /** Returns the number of ids in the epoch of {@code requestId}, up to and including it. */
   static long countEpochIds(long requestId) {
     return (requestId & COUNTER_MASK) + 1;

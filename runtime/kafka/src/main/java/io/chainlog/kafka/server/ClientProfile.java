@@ -10,9 +10,6 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 public final class ClientProfile {
   private static final int NO_REQUEST = -1;
 
-  /** kafka-python counts from here on each connection, and kafkajs from 0. */
-  private static final int KAFKA_PYTHON_FIRST_CORRELATION_ID = 1;
-
   /** The highest versions that kafkajs has. */
   private static final int KAFKA_JS_API_VERSIONS_VERSION = 2;
 
@@ -26,25 +23,20 @@ public final class ClientProfile {
   private final String softwareName;
   private final String softwareVersion;
   private final int apiVersionsVersion;
-  private final boolean mayBeKafkaPython;
 
   /** {@code softwareName} and {@code softwareVersion} are empty before version 3 of the request. */
   ClientProfile(String softwareName, String softwareVersion, int apiVersionsVersion) {
     this.softwareName = softwareName;
     this.softwareVersion = softwareVersion;
     this.apiVersionsVersion = apiVersionsVersion;
-    this.mayBeKafkaPython = false;
   }
 
   /**
    * Describes a connection that starts without ApiVersions. kafkajs, kafka-python and Sarama send
    * that request on at most their first connection.
    */
-  ClientProfile(int firstCorrelationId) {
-    this.softwareName = "";
-    this.softwareVersion = "";
-    this.apiVersionsVersion = NO_REQUEST;
-    this.mayBeKafkaPython = firstCorrelationId == KAFKA_PYTHON_FIRST_CORRELATION_ID;
+  ClientProfile() {
+    this("", "", NO_REQUEST);
   }
 
   /** Returns whether this can be the client's first connection. */
@@ -68,21 +60,16 @@ public final class ClientProfile {
   }
 
   /**
-   * Returns whether the client selects partitions and sequences again at each retry, as kafkajs
+   * Returns whether the client may select partitions and sequences again at each retry, as kafkajs
    * does. This leads to a refusal, so the batch must also have the header that kafkajs writes.
-   * Java's releases 2.0 to 2.3 send no leader epoch, and Sarama no max timestamp.
+   * Java's releases 2.0 to 2.3 send no leader epoch, and Sarama no max timestamp. kafka-python with
+   * an {@code api_version} below 2.4 sends the same bytes as kafkajs.
    */
   public boolean rebuildsRetries(short produceVersion, DefaultRecordBatch batch) {
     return mayBeKafkaJs()
-        && !mayBeKafkaPython
         && produceVersion <= KAFKA_JS_PRODUCE_VERSION
         && batch.partitionLeaderEpoch() == 0
         && batch.maxTimestamp() != DefaultRecordBatch.NO_TIMESTAMP;
-  }
-
-  /** Java's client keeps a partition's producer epoch until its batches are resolved. */
-  public boolean renumbersUnresolvedBatches() {
-    return !isJava();
   }
 
   /**

@@ -363,7 +363,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
               new ClientProfile(
                   versions.clientSoftwareName(), versions.clientSoftwareVersion(), version));
     } else if (!channel.hasAttr(KafkaExchange.PROFILE)) {
-      channel.attr(KafkaExchange.PROFILE).set(new ClientProfile(request.header().correlationId()));
+      channel.attr(KafkaExchange.PROFILE).set(new ClientProfile());
     }
     var exchange =
         new KafkaExchange(

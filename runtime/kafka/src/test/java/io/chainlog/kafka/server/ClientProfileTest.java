@@ -28,21 +28,19 @@ class ClientProfileTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "first connection of kafkajs, 2, 0, 7, 0, 5, true",
-    "later connection of kafkajs, -1, 0, 7, 0, 5, true",
-    "reconnection of kafkajs, -1, 9, 7, 0, 5, true",
-    "Java 2.0, 2, 0, 6, -1, 5, false",
-    "Java 2.3, 2, 0, 7, -1, 5, false",
-    "kafka-python, -1, 1, 8, 0, 5, false",
-    "kafka-python with an api_version, -1, 1, 7, 0, 5, false",
-    "librdkafka 1.3, 0, 1, 7, 0, 5, false",
-    "librdkafka 2, 3, 1, 7, 0, 5, false",
-    "Sarama, -1, 0, 7, 0, -1, false"
+    "first connection of kafkajs, 2, 7, 0, 5, true",
+    "later connection of kafkajs, -1, 7, 0, 5, true",
+    "kafka-python with api_version 2.3, -1, 7, 0, 5, true",
+    "Java 2.0, 2, 6, -1, 5, false",
+    "Java 2.3, 2, 7, -1, 5, false",
+    "kafka-python, -1, 8, 0, 5, false",
+    "librdkafka 1.3, 0, 7, 0, 5, false",
+    "librdkafka 2, 3, 7, 0, 5, false",
+    "Sarama, -1, 7, 0, -1, false"
   })
-  void recognizesOnlyKafkaJsAsRebuildingItsRetries(
+  void recognizesEachClientThatMayBeKafkaJs(
       String client,
       int apiVersionsVersion,
-      int firstCorrelationId,
       short produceVersion,
       int leaderEpoch,
       long maxTimestampMs,
@@ -54,7 +52,7 @@ class ClientProfileTest {
                 .firstBatch();
     ClientProfile profile =
         apiVersionsVersion < 0
-            ? new ClientProfile(firstCorrelationId)
+            ? new ClientProfile()
             : new ClientProfile("", "", apiVersionsVersion);
 
     assertThat(profile.rebuildsRetries(produceVersion, batch)).as(client).isEqualTo(expected);

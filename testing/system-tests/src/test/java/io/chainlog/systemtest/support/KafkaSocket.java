@@ -27,6 +27,8 @@ import org.apache.kafka.common.utils.Utils;
 public final class KafkaSocket implements AutoCloseable {
   private final Socket socket = new Socket();
   private final DataInputStream input;
+  private String clientId = "test";
+  private int correlationId;
 
   public KafkaSocket(String address) throws IOException {
     HostPort endpoint = HostPort.parseAddress(address);
@@ -41,8 +43,18 @@ public final class KafkaSocket implements AutoCloseable {
     return input;
   }
 
+  public void setClientId(String clientId) {
+    this.clientId = clientId;
+  }
+
+  public void setCorrelationId(int correlationId) {
+    this.correlationId = correlationId;
+  }
+
   public void sendRequest(ApiMessage request, int version) throws IOException {
-    var header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "test", 0);
+    var header =
+        new RequestHeader(
+            ApiKeys.forId(request.apiKey()), (short) version, clientId, correlationId);
     ByteBuffer body =
         RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
     var frame = new byte[Integer.BYTES + body.remaining()];
