@@ -36,16 +36,26 @@ final class KafkaPythonIT {
         .endsWith("third");
   }
 
-  /** It then sends no ApiVersions, and the same Produce version and batch header as kafkajs. */
+  /**
+   * Below 2.4 it sends no ApiVersions, and the same Produce version and batch header as kafkajs.
+   */
   @Test
-  void acceptsAProducerWithAFixedApiVersion() throws Exception {
+  void acceptsAProducerWithAFixedApiVersionUnlessItMayBeKafkaJs() throws Exception {
     try (LocalCluster cluster = startCluster()) {
-      Process producer = startProducer(cluster, "120000", "2.1");
-      try {
-        sendValue(producer, "first", "first: acknowledged");
-      } finally {
-        producer.destroyForcibly().waitFor();
+      for (String version : List.of("2.1", "2.4")) {
+        Process producer = startProducer(cluster, "120000", version);
+        try {
+          sendValue(
+              producer,
+              version,
+              version.equals("2.4") ? "2.4: acknowledged" : "2.1: PolicyViolationError");
+        } finally {
+          producer.destroyForcibly().waitFor();
+        }
       }
+      assertThat(cluster.getNodes().getFirst().getLogFile())
+          .content()
+          .contains("remove its api_version");
     }
   }
 
