@@ -91,7 +91,20 @@ public final class ClusterView {
       LocalReplicas localReplicas,
       boolean hasHadLog,
       int clusterVersion,
-      QuotaTable quotas) {}
+      QuotaTable quotas) {
+    /** Returns the table as the other servers have it once that gateway has left the list. */
+    public Table removeGateway(String gatewayId) {
+      return new Table(
+          topics,
+          chainFinder,
+          nodeFinder,
+          gateways.stream().filter(gateway -> !gateway.gatewayId().equals(gatewayId)).toList(),
+          localReplicas,
+          hasHadLog,
+          clusterVersion,
+          quotas);
+    }
+  }
 
   /** {@code isCurrent} says whether the local node has contact with the controllers. */
   public ClusterView(long clusterId, String localNodeId, boolean isCurrent, Table table) {

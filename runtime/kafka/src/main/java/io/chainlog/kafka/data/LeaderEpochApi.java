@@ -26,6 +26,8 @@ import org.apache.kafka.common.protocol.Errors;
  * position back if the log of its last epoch ends earlier.
  */
 public final class LeaderEpochApi {
+  private static final long CONFIRMATION_TIMEOUT_MS = 2000;
+
   private final ClusterAccess cluster;
 
   public LeaderEpochApi(ClusterAccess cluster) {
@@ -73,7 +75,9 @@ public final class LeaderEpochApi {
     if (chain == null || leaderEpoch == LeaderEpochs.NO_EPOCH) {
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
     }
-    if (request.leaderEpoch() < 0 || request.leaderEpoch() > leaderEpoch) {
+    if (request.leaderEpoch() > leaderEpoch) {
+      return confirmUndefinedEpoch(view, log, request.leaderEpoch());
+    } else if (request.leaderEpoch() < 0) {
       // The offset is undefined, so the consumer applies auto.offset.reset.
       return CompletableFuture.completedFuture(new EpochEndOffset());
     }
@@ -85,6 +89,34 @@ public final class LeaderEpochApi {
             new EpochEndOffset()
                     .setLeaderEpoch(chainEpoch < 1 ? leaderEpoch : request.leaderEpoch())
                 ::setEndOffset);
+  }
+
+  /**
+   * An undefined offset resets the consumer, so only a confirmed table may deny {@code
+   * clientEpoch}. In any other, a server with a newer table may have issued that epoch.
+   */
+  private CompletableFuture<EpochEndOffset> confirmUndefinedEpoch(
+      ClusterView view, LogName log, int clientEpoch) {
+    if (!view.isCurrent()) {
+      throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
+    }
+    CompletableFuture<Boolean> timeout = cluster.startTimer(CONFIRMATION_TIMEOUT_MS);
+    var _ =
+        cluster
+            .fetchConfirmedView()
+            .thenAccept(
+                confirmedView -> {
+                  int leaderEpoch = confirmedView.findLeaderEpoch(log);
+                  timeout.complete(
+                      leaderEpoch == LeaderEpochs.NO_EPOCH || clientEpoch <= leaderEpoch);
+                });
+    return timeout.thenApply(
+        needsRetry -> {
+          if (needsRetry) {
+            throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
+          }
+          return new EpochEndOffset();
+        });
   }
 
   private CompletableFuture<Long> queryLocalHistory(
