@@ -68,7 +68,10 @@ public final class QuotaEnforcer {
     QuotaTable quotas = table.getQuotas();
     TopicDescriptor topic = quotas.isEmpty() ? null : table.findTopicOfLog(logId);
     // Readers must be able to save their positions whatever their credential has appended.
-    if (topic == null || topic.name().equals(TopicNames.CHECKPOINTS)) {
+    // Snapshots are the cluster's own work, and a compactor abandons one after a timeout.
+    if (topic == null
+        || topic.name().equals(TopicNames.CHECKPOINTS)
+        || TopicNames.isSnapshotTopic(topic.name())) {
       meter.recordAppend(append);
       return null;
     }

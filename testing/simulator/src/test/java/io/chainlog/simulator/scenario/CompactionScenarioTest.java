@@ -9,7 +9,9 @@ import io.chainlog.client.ReadResult;
 import io.chainlog.client.snapshot.CompactedLogReader;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.Quota;
 import io.chainlog.cluster.TopicConfig;
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.protocol.CompactedOffsetMessage;
 import io.chainlog.protocol.LostRangeMessage;
 import io.chainlog.protocol.RecordBatch;
@@ -150,6 +152,19 @@ final class CompactionScenarioTest extends Scenario {
       }
     }
     assertThat(lostCount).isBetween(1L, UNIQUE_KEY_COUNT - 1L);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void compactsDespiteAQuotaForAllClientIds() {
+    startTopic(ClusterShape.createSingleLogShape(3), 60_000);
+    appendUniqueKeys();
+    operator.sendRequest(new AdminRequest.SetQuota(Quota.Subject.CLIENT_ID, "*", 1));
+    runFor(1000);
+
+    workload.startCompactors();
+
+    waitUntilCompacted();
+    assertThat(readLog()).isEqualTo(UNIQUE_KEY_COUNT);
   }
 
   private void appendUniqueKeys() {
