@@ -7,6 +7,9 @@ public final class TopicNames {
   /** Stores readers' checkpoints. The controller refuses retention on it. */
   public static final String CHECKPOINTS = "checkpoints";
 
+  /** The client id of the pages in a snapshot topic. */
+  public static final String SNAPSHOT_CLIENT_ID = "chainlog-compactor";
+
   public static final Pattern PATTERN = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,127}");
 
   /** No name that matches {@link #PATTERN} ends in it. */

@@ -5,6 +5,7 @@ import io.chainlog.client.LogEntry;
 import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.TopicNames;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SnapshotPage(
     SnapshotManifest manifest, Bounds bounds, int firstRecordIndex, ByteBuffer data) {
-  public static final String CLIENT_ID = "chainlog-compactor";
+  public static final String CLIENT_ID = TopicNames.SNAPSHOT_CLIENT_ID;
   public static final int NO_RECORD = -1;
   public static final int HEADER_BYTES =
       1 + SnapshotManifest.ENCODED_BYTES + 3 * Long.BYTES + Integer.BYTES;

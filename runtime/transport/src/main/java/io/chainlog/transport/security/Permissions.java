@@ -69,8 +69,11 @@ public record Permissions(
     return topicPatterns.stream().anyMatch(pattern -> matchesPattern(pattern, name));
   }
 
+  /** Whoever may append to snapshot topics may use the client id of their pages. */
   public boolean coversClientId(String clientId) {
-    return matchesPattern(clientIdPattern, clientId);
+    return matchesPattern(clientIdPattern, clientId)
+        || (clientId.equals(TopicNames.SNAPSHOT_CLIENT_ID)
+            && allowsActionOnAllTopics(Action.ADMIN));
   }
 
   public boolean coversGroup(String groupId) {

@@ -9,6 +9,7 @@ import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.TopicNames;
 import io.chainlog.transport.security.AuthenticationException.Reason;
 import io.chainlog.transport.security.Permissions.Action;
 import java.io.IOException;
@@ -75,6 +76,18 @@ class CredentialTest {
     assertThat(TRUCK.allowsActionOnAllTopics(Action.APPEND)).isFalse();
     assertThat(TRUCK.coversClientId("truck-7")).isTrue();
     assertThat(TRUCK.coversClientId("truck")).isFalse();
+  }
+
+  @Test
+  void letsOnlyAnAdminOfAllTopicsAppendSnapshotPages() {
+    var admin = new Permissions(Set.of(Action.ADMIN, Action.READ), List.of("*"), "");
+    var topicAdmin = new Permissions(Set.of(Action.ADMIN), List.of("tariffs"), "");
+
+    assertThat(admin.allowsAction(Action.APPEND, "tariffs~snapshot")).isTrue();
+    assertThat(admin.coversClientId(TopicNames.SNAPSHOT_CLIENT_ID)).isTrue();
+    assertThat(admin.allowsAction(Action.APPEND, "tariffs")).isFalse();
+    assertThat(admin.coversClientId("truck-7")).isFalse();
+    assertThat(topicAdmin.coversClientId(TopicNames.SNAPSHOT_CLIENT_ID)).isFalse();
   }
 
   @Test
