@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
  * every node has a copy.
  */
 public final class DiskCatalogFile implements CatalogFile, AutoCloseable {
+  static final String RESERVE_FILE_NAME = "catalog-reserve";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskCatalogFile.class);
   private static final long RETRY_INTERVAL_MS = 1_000;
   private static final long RESERVE_BYTES = 1 << 20;
@@ -48,7 +50,7 @@ public final class DiskCatalogFile implements CatalogFile, AutoCloseable {
 
   public DiskCatalogFile(Path dataDirectory) {
     path = dataDirectory.resolve(CatalogRecord.FILE_NAME);
-    reserve = new SpaceReserve(dataDirectory.resolve("catalog-reserve"), RESERVE_BYTES);
+    reserve = new SpaceReserve(dataDirectory.resolve(RESERVE_FILE_NAME), RESERVE_BYTES);
   }
 
   @Override

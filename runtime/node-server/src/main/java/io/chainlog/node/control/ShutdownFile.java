@@ -2,16 +2,23 @@ package io.chainlog.node.control;
 
 import io.chainlog.cluster.ShutdownRecord;
 import io.chainlog.platform.DurableFiles;
+import io.chainlog.storage.io.ReservedSpaceDirectory;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The file of a {@link ShutdownRecord}. Without it, a restart counts as one after a crash. */
 public final class ShutdownFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShutdownFile.class);
+  private static final List<String> RESERVE_NAMES =
+      List.of(ReservedSpaceDirectory.FILE_NAME, DiskCatalogFile.RESERVE_FILE_NAME);
+  private static final int FILE_OVERHEAD_BYTES = 256 << 10;
 
   private ShutdownFile() {}
 
@@ -31,10 +38,36 @@ public final class ShutdownFile {
   public static void writeRecord(Path dataDirectory, ShutdownRecord record) {
     Path path = dataDirectory.resolve(ShutdownRecord.FILE_NAME);
     try {
-      DurableFiles.writeFile(path, record.encodeRecord());
+      writeInReservedSpace(path, record.encodeRecord());
     } catch (IOException exception) {
       LOGGER.warn(
           "cannot write file={}, so this stop counts as a crash: {}", path, exception.toString());
+    }
+  }
+
+  /** Java reports ENOSPC only as translated text, so every failure releases space. */
+  private static void writeInReservedSpace(Path path, byte[] content) throws IOException {
+    for (String reserveName : RESERVE_NAMES) {
+      try {
+        DurableFiles.writeFile(path, content);
+        return;
+      } catch (IOException exception) {
+        LOGGER.debug(
+            "cannot write file={}, releasing space of file={}", path, reserveName, exception);
+        releaseSpace(path.resolveSibling(reserveName), content.length + FILE_OVERHEAD_BYTES);
+      }
+    }
+    DurableFiles.writeFile(path, content);
+  }
+
+  /** The rest of the reserve stays for the next start. */
+  private static void releaseSpace(Path reserve, long byteCount) throws IOException {
+    if (Files.exists(reserve)) {
+      try (var channel = FileChannel.open(reserve, StandardOpenOption.WRITE)) {
+        channel.truncate(Math.max(0, channel.size() - byteCount));
+        // A journaling file system reuses the blocks only after the truncation is durable.
+        channel.force(/* metaData= */ true);
+      }
     }
   }
 }
