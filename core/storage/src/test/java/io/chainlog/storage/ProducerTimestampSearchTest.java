@@ -7,20 +7,57 @@ import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.protocol.EntryExtension;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.engine.CheckpointRebuilder;
+import io.chainlog.storage.format.StoreFile;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Entry {@code n} is appended at {@code 10 * n} ms, and some have a later producer timestamp. */
 final class ProducerTimestampSearchTest {
   private static final int ENTRY_COUNT = 600;
+  private static final StorageOptions OPTIONS =
+      new StorageOptions(16 << 10, 100, 1, 2000, 8 << 10, 1, 1);
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void skipsNoEntryAfterARestart(long seed) {
-    var fixture = new StoreFixture(seed, new StorageOptions(16 << 10, 100, 1, 2000, 8 << 10, 1, 1));
+    var fixture = new StoreFixture(seed, OPTIONS);
+    List<Long> timesMs = appendEntries(fixture);
+
+    fixture.losePowerAndRestart();
+
+    assertSearchSkipsNoEntry(fixture, timesMs);
+  }
+
+  @Test
+  void skipsNoEntryAfterARebuildWithoutACatalog() throws IOException {
+    var fixture = new StoreFixture(1, OPTIONS);
+    List<Long> timesMs = appendEntries(fixture);
+    List<String> names = fixture.listFiles(".data");
+    fixture.disk.listFiles().stream()
+        .filter(name -> !names.contains(name))
+        .forEach(fixture.disk::deleteFile);
+
+    CheckpointRebuilder.rebuildCheckpoint(
+        fixture.disk,
+        names.stream().map(StoreFile::parseName).toList(),
+        Set.of(0),
+        /* assumesComplete= */ true,
+        new CheckpointRebuilder.Identity(/* clusterId= */ 0, /* storageId= */ 7),
+        fixture.random);
+    fixture.losePowerAndRestart();
+
+    assertSearchSkipsNoEntry(fixture, timesMs);
+  }
+
+  /** Returns the producer timestamps. */
+  private static List<Long> appendEntries(StoreFixture fixture) {
     fixture.store.raiseClusterVersion(ClusterVersion.RELEASE_1_2);
     LogStore log = fixture.store.openLog(0);
     log.appendBatch(RecordBatch.createMarker(1, 0));
@@ -32,7 +69,10 @@ final class ProducerTimestampSearchTest {
       log.commitTo(offset + 1);
     }
     fixture.runFor(3000);
-    fixture.losePowerAndRestart();
+    return timesMs;
+  }
+
+  private static void assertSearchSkipsNoEntry(StoreFixture fixture, List<Long> timesMs) {
     LogStore recovered = fixture.store.openLog(0);
     recovered.commitTo(ENTRY_COUNT);
 

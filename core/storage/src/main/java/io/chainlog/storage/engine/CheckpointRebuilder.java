@@ -1,5 +1,6 @@
 package io.chainlog.storage.engine;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.dedup.ClientRunSalvage;
@@ -34,8 +35,13 @@ public final class CheckpointRebuilder {
    * The ids by which the controllers will know the directory.
    *
    * @param clusterId applies if the data file that recorded it was deleted; 0 if unknown
+   * @param clusterVersion the highest that the cluster is known to have finalized
    */
-  public record Identity(long clusterId, long storageId) {}
+  public record Identity(long clusterId, long storageId, int clusterVersion) {
+    public Identity(long clusterId, long storageId) {
+      this(clusterId, storageId, ClusterVersion.OLDEST);
+    }
+  }
 
   private final StorageDirectory directory;
   private final StoreState state;
@@ -66,6 +72,7 @@ public final class CheckpointRebuilder {
     var rebuilder = new CheckpointRebuilder(checkedDirectory, dataFiles.getFirst().storageId());
     rebuilder.state.registeredStorageId = identity.storageId();
     rebuilder.state.clusterId = identity.clusterId();
+    rebuilder.state.clusterVersion = identity.clusterVersion();
     for (StoreFile file : dataFiles) {
       rebuilder.collectEvidence(file);
       checkedDirectory.checkReadsSucceeded(List.of(file.name()));
@@ -190,6 +197,10 @@ public final class CheckpointRebuilder {
     dataFile.length = scanner.getPosition();
     List<BatchRun> runs =
         state.logs.values().stream().flatMap(log -> log.segments.takeNewRuns().stream()).toList();
+    // Only a finalized cluster stores producer timestamps, whose bounds an older format would drop.
+    if (runs.stream().anyMatch(BatchRun::hasLeadingTimestamp)) {
+      state.clusterVersion = Math.max(state.clusterVersion, ClusterVersion.RELEASE_1_2);
+    }
     runs.forEach(BatchRun::reserveRows);
     directory.syncFile(file.name());
     CheckpointJob.writeIndex(directory, dataFile, runs);

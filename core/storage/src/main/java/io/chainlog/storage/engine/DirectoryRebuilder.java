@@ -66,8 +66,10 @@ public final class DirectoryRebuilder {
                     source.catalog())));
       }
       var identity =
-          new CheckpointRebuilder.Identity(
-              source == null ? 0 : source.catalog().clusterId(), newStorageId);
+          source == null
+              ? new CheckpointRebuilder.Identity(/* clusterId= */ 0, newStorageId)
+              : new CheckpointRebuilder.Identity(
+                  source.catalog().clusterId(), newStorageId, source.catalog().getClusterVersion());
       return CheckpointRebuilder.rebuildCheckpoint(
           output, dataFiles, logIds, assumesComplete, identity, random);
     }

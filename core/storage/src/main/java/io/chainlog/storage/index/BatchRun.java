@@ -86,6 +86,11 @@ public final class BatchRun {
     }
   }
 
+  /** Returns whether an entry's producer timestamp is later than its append time. */
+  public boolean hasLeadingTimestamp() {
+    return maxLeadMs > 0;
+  }
+
   private void recordLead(long producerTimestampMs, long leadMs) {
     maxLeadingTimestampMs = Math.max(maxLeadingTimestampMs, producerTimestampMs);
     maxLeadMs = Math.max(maxLeadMs, leadMs);
