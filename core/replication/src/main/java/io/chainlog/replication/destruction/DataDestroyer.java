@@ -149,6 +149,25 @@ public final class DataDestroyer {
   }
 
   /**
+   * Releases the files that a learner keeps for a damaged or torn suffix, once it has synced the
+   * marker of a running epoch and committed up to it. That head has every earlier committed entry.
+   *
+   * @param resumeOffset the end of the gap that follows the marker, if there is one
+   */
+  public void releaseSuffixOfLearner(LogStore log, long resumeOffset) {
+    ChainConfiguration chain = configurations.apply(log.getLogId());
+    long firstOffset =
+        Math.max(resumeOffset, log.getEpochHistory().getLastMarkerPosition().offset());
+    if (chain != null
+        && chain.mode() == ChainConfiguration.Mode.RUNNING
+        && log.getDurablePosition().epoch() == chain.epoch()
+        && Math.min(log.getCommitOffset(), log.getDurablePosition().offset()) >= firstOffset
+        && log.hasSuspectSuffix()) {
+      log.releaseSuspectSuffix();
+    }
+  }
+
+  /**
    * Trims to the start offset of a copy's source. The trim offset must cover {@code startOffset},
    * unless the source itself defines the current history, which can be trimmed further than a
    * restored controller knows.

@@ -318,6 +318,9 @@ final class Replica {
       copier.handleTick();
       boundaryCopier.handleTick(configuration, nowNanos);
       node.getDestroyer().trimLog(log);
+      if (role instanceof LearnerRole && log.hasSuspectSuffix()) {
+        node.getDestroyer().releaseSuffixOfLearner(log, parts.getBounds().getResumeOffset());
+      }
     }
     parts.requestFlush();
   }

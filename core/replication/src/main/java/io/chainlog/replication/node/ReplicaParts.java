@@ -70,6 +70,10 @@ final class ReplicaParts {
     return appender;
   }
 
+  LogBounds getBounds() {
+    return bounds;
+  }
+
   RequestRefuser getRefuser() {
     return refuser;
   }

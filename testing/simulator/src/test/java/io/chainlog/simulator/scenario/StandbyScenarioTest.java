@@ -6,8 +6,11 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.fault.RecordDamage;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.RepeatedTest;
@@ -144,6 +147,27 @@ class StandbyScenarioTest extends LoadScenario {
     runLoad(6_000);
 
     assertThat(getChain().epoch()).isEqualTo(epoch);
+  }
+
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void releasesTheSuspectFilesOfAStandbyWithATornWrite() throws IOException {
+    startChainWithStandby();
+    standby.crashProcess();
+    String fileName = RecordDamage.listBatches(standby.getDirectory()).getLast().fileName();
+    // A write that has reached only one of its sectors.
+    var tornWrite = new byte[2048];
+    Arrays.fill(tornWrite, 1536, 2048, (byte) 1);
+    standby
+        .getDirectory()
+        .writeFile(fileName, standby.getDirectory().getFileSize(fileName), List.of(tornWrite));
+    standby.recordEntryDamage();
+    standby.startProcess();
+    assertThat(getReplica(standby).hasSuspectSuffix()).isTrue();
+
+    runLoad(5_000);
+
+    assertThat(getChain().learners()).containsExactly(standby.getProcess().getIdentity());
+    assertThat(getReplica(standby).hasSuspectSuffix()).isFalse();
   }
 
   private void startChainWithStandby() {
