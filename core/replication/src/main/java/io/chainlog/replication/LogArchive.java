@@ -105,6 +105,19 @@ public final class LogArchive {
                         result.mapValue(offset -> offset < range.toOffset() ? offset : -1))));
   }
 
+  /** Returns whether {@code offset} is the last one that has expired. */
+  public boolean isLastExpiredOffset(long offset) {
+    TopicDescriptor topic = table.findTopicOfLog(log.getLogId());
+    return topic != null
+        && ArchiveReference.isServed(topic)
+        && offset >= 0
+        && offset + 1 == topic.archive().getExpiredOffset(topic.logIds().indexOf(log.getLogId()));
+  }
+
+  public void readExpiredFingerprint(Consumer<ArchiveResult<Long>> callback) {
+    callSource(callback, reference -> source.readExpiredFingerprint(reference, callback));
+  }
+
   public void findEnd(EndQuery query, Consumer<ArchiveResult<ArchiveEnd>> callback) {
     callSource(callback, reference -> source.findEnd(reference, query, callback));
   }

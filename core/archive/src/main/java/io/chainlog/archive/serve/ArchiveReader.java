@@ -168,6 +168,20 @@ public final class ArchiveReader implements ArchiveSource {
   }
 
   @Override
+  public void readExpiredFingerprint(ArchiveReference log, Consumer<ArchiveResult<Long>> callback) {
+    var location = new LogLocation(log.topic(), log.topicId(), log.logIndex());
+    // No other search has a range of expired offsets.
+    var search = new Search(log, new OffsetRange(0, log.expiredOffset()), null);
+    offsetSearches.requestResult(
+        new ResultCache.Task<>(
+            search,
+            log.url(),
+            1,
+            store -> ExpiryMarkers.readFingerprint(store, location, log.expiredOffset())),
+        callback);
+  }
+
+  @Override
   public void findEnd(
       ArchiveReference log, EndQuery query, Consumer<ArchiveResult<ArchiveEnd>> callback) {
     var location = new LogLocation(log.topic(), log.topicId(), log.logIndex());

@@ -8,6 +8,7 @@ import io.chainlog.archive.format.OffsetKeys;
 import io.chainlog.archive.read.ArchiveEnds;
 import io.chainlog.archive.read.ArchivedLog;
 import io.chainlog.archive.read.ArchivedRequestIds;
+import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.OffsetRanges;
@@ -80,8 +81,12 @@ public final class LogExpiry {
     return offset;
   }
 
-  /** Makes sure that intact summaries have the request ids of all objects that will be deleted. */
+  /**
+   * Makes sure that intact summaries have the request ids of all objects that will be deleted, and
+   * keeps the fingerprint of their last entry.
+   */
   public void keepRequestIds() {
+    keepLastFingerprint();
     String directory = IdSummary.formatDirectory(log.getLocation(), log.getHistory().historyId());
     for (long endOffset = offset; endOffset > log.getStartOffset(); ) {
       IdSummary summary = ArchivedRequestIds.findSummary(log, endOffset);
@@ -93,6 +98,18 @@ public final class LogExpiry {
         summary = IdSummary.readSummary(store, key);
       }
       endOffset = summary.exact().range().fromOffset();
+    }
+  }
+
+  private void keepLastFingerprint() {
+    if (offset <= log.getStartOffset()) {
+      return;
+    }
+    try {
+      long fingerprint = log.getObject(offset - 1).getFooter().lastFingerprint();
+      ExpiryMarkers.storeFingerprint(store, log.getLocation(), offset, fingerprint);
+    } catch (ArchiveIntegrityException _) {
+      // An expiry is a way to remove a damaged object whose ids a summary has.
     }
   }
 

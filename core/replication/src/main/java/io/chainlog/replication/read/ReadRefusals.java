@@ -103,11 +103,34 @@ final class ReadRefusals {
       refuseTemporarily(connection, correlationId, ErrorCode.NOT_SERVING);
       return;
     }
-    refuseOutsideRange(
-        connection,
-        correlationId,
-        offset,
-        isLastTrimmed ? log.getTrimBoundary().fingerprint() : EntryFingerprints.UNKNOWN);
+    long fingerprint =
+        isLastTrimmed ? log.getTrimBoundary().fingerprint() : EntryFingerprints.UNKNOWN;
+    if (fingerprint == EntryFingerprints.UNKNOWN
+        && services.archive().isLastExpiredOffset(offset)) {
+      refuseWithArchivedFingerprint(connection, correlationId, offset);
+    } else {
+      refuseOutsideRange(connection, correlationId, offset, fingerprint);
+    }
+  }
+
+  private void refuseWithArchivedFingerprint(
+      ClientConnection connection, int correlationId, long offset) {
+    services
+        .archive()
+        .readExpiredFingerprint(
+            result -> {
+              if (result instanceof ArchiveResult.Failure<Long> failure && !failure.isCorrupt()) {
+                refuseArchiveRead(connection, correlationId, failure);
+              } else {
+                refuseOutsideRange(
+                    connection,
+                    correlationId,
+                    offset,
+                    result instanceof ArchiveResult.Success<Long>(Long fingerprint)
+                        ? fingerprint
+                        : EntryFingerprints.UNKNOWN);
+              }
+            });
   }
 
   /** A reader that resumes at the start offset compares the entry before it. */

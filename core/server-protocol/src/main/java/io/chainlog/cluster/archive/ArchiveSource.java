@@ -55,6 +55,9 @@ public interface ArchiveSource {
   void listEpochs(
       ArchiveReference log, OffsetRange range, Consumer<ArchiveResult<List<LogPosition>>> callback);
 
+  /** Reads the fingerprint of the last expired entry, which may be unknown. */
+  void readExpiredFingerprint(ArchiveReference log, Consumer<ArchiveResult<Long>> callback);
+
   /** Finds the archived end that a replica lacks, or {@link ArchiveEnd#NONE}. */
   void findEnd(ArchiveReference log, EndQuery query, Consumer<ArchiveResult<ArchiveEnd>> callback);
 

@@ -8,6 +8,7 @@ import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -173,6 +174,24 @@ class ArchiveRestoreScenarioTest extends ArchivedScenario {
     assertRestoredLog();
     assertExpiredBelow(13);
     resumeAndCheckArchive();
+  }
+
+  @RepeatedTest(3)
+  void returnsTheFingerprintOfTheLastExpiredEntry() {
+    archiveEntries(10);
+    runFor(5);
+    archiveAndTrim(10);
+    runFor(1_000);
+    archive.expireEntries(log.getEntry(13).batch().getTimestampMs(), this::commitRequest);
+    runFor(1_000);
+
+    Response refusal =
+        waitForResponse(client.sendRequest(nodeA, id -> new Request.Read(id, LOG_ID, 12, 1, 1)));
+
+    assertThat(EntryFingerprints.findInMessage(((Response.Refused) refusal).message()))
+        .isEqualTo(
+            EntryFingerprints.computeFingerprint(
+                log.getEntry(12).batch(), log.getEntry(12).entryIndex()));
   }
 
   @RepeatedTest(3)
