@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.chainlog.cluster.TopicConfig;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import java.util.Map;
@@ -67,6 +68,11 @@ final class CompactedTopicTest {
     cluster.assertRefusal(
         cluster.sendAdmin(new AdminRequest.TrimCompactedLog("tariffs~snapshot", 0, 2, 900, 3)),
         "which an accepted loss has given up");
+    cluster.assertRefusal(
+        cluster.sendAdmin(
+            new AdminRequest.TrimCompactedLog("tariffs~snapshot", 0, 0, 500, 1),
+            new AdminCondition(0, base.revision(), 0)),
+        "the request is based on revision");
   }
 
   private void applyRequest(AdminRequest request) {

@@ -11,6 +11,7 @@ import io.chainlog.cluster.wire.VersionCheck;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.LogRecord;
+import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -173,6 +174,13 @@ public final class AdminHistory {
       return "the cluster is at revision " + state.getAdminRevision();
     }
     String subject = AdminJson.formatSubject(request);
+    // A loss in the compacted log can invalidate the snapshot too.
+    String compactedSubject =
+        request instanceof AdminRequest.TrimCompactedLog trim
+            ? AdminJson.formatSubject(
+                new AdminRequest.DeleteRecords(
+                    TopicNames.removeSnapshotSuffix(trim.topic()), trim.log(), 0))
+            : subject;
     String json = AdminJson.encodeJson(request);
     return history.stream()
         .filter(change -> change.revision() > baseRevision)
@@ -182,6 +190,7 @@ public final class AdminHistory {
             change ->
                 change.subject().startsWith(subject)
                     || subject.startsWith(change.subject())
+                    || change.subject().equals(compactedSubject)
                     || change.subject().equals(ADOPTION_SUBJECT)
                     || subject.equals(ADOPTION_SUBJECT))
         .map(change -> "revision %d has applied %s".formatted(change.revision(), change.request()))
