@@ -59,6 +59,7 @@ final class DataLossAcceptance {
               .formatted(view.log().formatName()));
     }
 
+    RequestIdHolders.checkIdsAreImported(view, view.getRegisteredMembers().getFirst(), lost);
     checkLostEntryCount(request, view, lost);
     var effects =
         new ArrayList<>(
@@ -189,6 +190,11 @@ final class DataLossAcceptance {
         survivor == null ? findEmptyNode(view, placement) : survivor.getIdentity();
     LostRanges lost =
         survivor == null ? LostRanges.NONE : LostRanges.findLostRanges(view, survivor);
+    // Only as the reference can the survivor import ids, so a second acceptance gives the ranges
+    // up.
+    if (survivor != null && RequestIdHolders.findHolder(view, survivor, lost) != null) {
+      lost = LostRanges.NONE;
+    }
 
     checkLostEntryCount(request, view, lost);
     OffsetReservation reservation = view.topic().reservation();

@@ -140,9 +140,12 @@ class DataLossScenarioTest extends Scenario {
     waitForLostRange(lost);
     assertThat(getMembers().getFirst()).isEqualTo(nodeE);
 
-    assertThat(acceptLoss(lost.countEntries(), false)).isInstanceOf(AdminResponse.Result.class);
-    runFor(300);
+    assertThat(acceptLoss(lost.countEntries(), false).toString())
+        .contains("node %s has request ids".formatted(nodeD.getName()));
+    runFor(5_000);
     network.healNetwork();
+    runFor(3_000);
+    assertThat(acceptLoss(lost.countEntries(), false)).isInstanceOf(AdminResponse.Result.class);
     cluster.addNode();
     assertRecovery();
 
