@@ -46,6 +46,8 @@ final class ModelLog implements ClusterConnection {
 
   final List<RecordBatch> batches = new ArrayList<>();
   String topicName = LOCATION.topic();
+  long clusterId = 1;
+  boolean isActive = true;
   long historyId = 1;
   long trimOffset;
   long archiveStartOffset;
@@ -129,6 +131,7 @@ final class ModelLog implements ClusterConnection {
                     "s3://bucket", 1, 0, List.of(archiveStartOffset), List.of(), false));
     boolean isConfirmed = reportedHistoryId == historyId;
     return new UploadJob(
+        clusterId,
         topic,
         timeMs++,
         new ArchivedLogStatus(
@@ -141,7 +144,8 @@ final class ModelLog implements ClusterConnection {
             isConfirmed,
             0,
             failure,
-            lostRanges));
+            lostRanges),
+ isActive, null);
   }
 
   void runJob(ObjectStore store, UploadJob job) {

@@ -144,6 +144,26 @@ class ArchiveControlTest {
   }
 
   @Test
+  void showsAUrlAsNewOnlyUntilItsFirstReport() {
+    applyRequest(new AdminRequest.CreateTopic("other", 2, 3, 2, 0, 0));
+    applyRequest(new AdminRequest.SetArchive(TOPIC, URL, true, false));
+    cluster.restartControllers(cluster.core.createSnapshot());
+    cluster.runFor(5000);
+    assertThat(listDigests()).containsExactly(ArchivedLogStatus.NEW_URL_DIGEST);
+
+    long historyId = getArchivedLog().historyId();
+    applyRequest(new AdminRequest.SetArchive("other", URL, false, false));
+    assertThat(listDigests()).hasSize(3).containsOnly(ArchivedLogStatus.NEW_URL_DIGEST);
+    reportOffset(historyId, 400);
+    assertThat(listDigests()).containsExactlyInAnyOrder(DIGEST, "", "");
+
+    applyRequest(new AdminRequest.SetArchive("other", "", false, false));
+    applyRequest(new AdminRequest.SetArchive(TOPIC, URL, true, false));
+    applyRequest(new AdminRequest.SetArchive("other", URL, false, false));
+    assertThat(listDigests()).hasSize(3).containsOnly("");
+  }
+
+  @Test
   void refusesInvalidUrls() {
     for (String url :
         List.of(
@@ -159,6 +179,13 @@ class ArchiveControlTest {
       cluster.assertRefusal(
           cluster.sendAdmin(new AdminRequest.SetArchive(TOPIC, url, false, false)), "archive URL");
     }
+  }
+
+  private List<String> listDigests() {
+    return cluster.getStatus().archives().stream()
+        .flatMap(archive -> archive.logs().stream())
+        .map(ArchivedLogStatus::digest)
+        .toList();
   }
 
   private List<String> listArchiveUrls() {

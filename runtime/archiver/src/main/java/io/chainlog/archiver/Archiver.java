@@ -1,5 +1,8 @@
 package io.chainlog.archiver;
 
+import java.util.stream.Collectors;
+import io.chainlog.cluster.ArchiveSettings;
+import io.chainlog.archive.upload.UploadQueue;
 import static java.util.Objects.requireNonNullElse;
 
 import com.github.luben.zstd.util.Native;
@@ -40,7 +43,6 @@ import org.slf4j.LoggerFactory;
 public final class Archiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(Archiver.class);
   private static final long MAX_POLL_INTERVAL_MS = 1000;
-  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_OBJECT_COUNT = 16;
 
   /** An object, the subscription's buffers and a range that is read back. */
@@ -51,14 +53,13 @@ public final class Archiver {
   private final long pollIntervalMs;
   private final Map<String, ObjectStore> stores = new ConcurrentHashMap<>();
 
-  /** The due jobs of the last status that no worker has taken. Guarded by this. */
-  private final Deque<UploadJob> queuedJobs = new ArrayDeque<>();
+  private final int objectCount =
+      Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_OBJECT, 1, MAX_OBJECT_COUNT);
+  private final int overlapCount = objectCount / 4;
+  private final int workerCount = objectCount - overlapCount;
 
   /** Guarded by this. */
-  private final Set<LogLocation> runningLogs = new HashSet<>();
-
-  /** A status that was requested before this time starts no job. Guarded by this. */
-  private final Map<LogLocation, Long> nextStartNanos = new HashMap<>();
+  private final UploadQueue queue = new UploadQueue(workerCount);
 
   /** The last failure of each log and of the status, so that a lasting one is logged once. */
   private final Map<String, String> loggedFailures = new ConcurrentHashMap<>();
@@ -78,10 +79,6 @@ public final class Archiver {
   public void runArchiver(Runnable startListener) throws InterruptedException {
     ClientRuntime runtime = ClientRuntime.start(options);
     var cluster = new ClientClusterConnection(runtime.createClient("archiver"));
-    int objectCount =
-        Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_OBJECT, 1, MAX_OBJECT_COUNT);
-    int overlapCount = objectCount / 4;
-    int workerCount = objectCount - overlapCount;
     Executor uploadExecutor =
         overlapCount == 0 ? Runnable::run : createUploadExecutor(overlapCount);
     for (int index = 0; index < workerCount; index++) {
@@ -129,7 +126,7 @@ public final class Archiver {
       switch (cluster.awaitResult(
           cluster.sendAdminRequest(new AdminRequest.GetStatus(Long.MAX_VALUE)), "the status")) {
         case AdminResponse.Status(ClusterStatus status) -> {
-          replaceJobs(schedule.listDueJobs(status.archives()), requestNanos);
+          replaceJobs(schedule.listDueJobs(status, cluster::getLatestOffset), status, requestNanos);
           logRecovery("the status");
         }
         case AdminResponse other -> logFailure("the status", other.toString());
@@ -143,29 +140,28 @@ public final class Archiver {
     }
   }
 
-  private synchronized void replaceJobs(List<UploadJob> dueJobs, long requestNanos) {
-    nextStartNanos.values().removeIf(startNanos -> requestNanos - startNanos > 0);
-    queuedJobs.clear();
-    for (UploadJob job : dueJobs) {
-      if (!runningLogs.contains(job.getLocation())
-          && !nextStartNanos.containsKey(job.getLocation())) {
-        queuedJobs.add(job);
-      }
-    }
+  private synchronized void replaceJobs(List<UploadJob> dueJobs, ClusterStatus status, long requestNanos) {
+    Set<String> urls =
+        status.archives().stream()
+            .map(archive -> archive.topic().archive())
+            .filter(ArchiveSettings::isWritable)
+            .map(ArchiveSettings::url)
+            .collect(Collectors.toSet());
+    queue.replaceJobs(dueJobs, urls, requestNanos);
     notifyAll();
   }
 
   private synchronized UploadJob takeJob() throws InterruptedException {
-    while (queuedJobs.isEmpty()) {
+    UploadJob job = queue.takeJob();
+    while (job == null) {
       wait();
+      job = queue.takeJob();
     }
-    runningLogs.add(queuedJobs.element().getLocation());
-    return queuedJobs.remove();
+    return job;
   }
 
-  private synchronized void finishJob(UploadJob job, long delayNanos) {
-    runningLogs.remove(job.getLocation());
-    nextStartNanos.put(job.getLocation(), System.nanoTime() + delayNanos);
+  private synchronized void finishJob(UploadJob job, boolean hasSucceeded) {
+    queue.finishJob(job, hasSucceeded, System.nanoTime());
   }
 
   /** A job has no state that outlives it, so the worker can continue after any exception. */
@@ -181,10 +177,10 @@ public final class Archiver {
               .uploadLog();
           schedule.recordSuccess(job);
           logRecovery(subject);
-          finishJob(job, 0);
+          finishJob(job, /* hasSucceeded= */ true);
         } catch (RuntimeException e) {
           logFailure(subject, requireNonNullElse(e.getMessage(), e.toString()));
-          finishJob(job, RETRY_DELAY_NANOS);
+          finishJob(job, /* hasSucceeded= */ false);
         }
       }
     } catch (InterruptedException | LinkageError e) {

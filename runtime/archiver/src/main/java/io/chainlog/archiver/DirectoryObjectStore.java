@@ -1,5 +1,6 @@
 package io.chainlog.archiver;
 
+import java.nio.file.attribute.BasicFileAttributes;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.archive.store.ObjectStore;
@@ -137,14 +138,25 @@ final class DirectoryObjectStore implements ObjectStore {
   private List<String> listNames(String directory) {
     try (Stream<Path> paths = Files.list(root.resolve(directory))) {
       return paths
-          .map(path -> path.getFileName() + (Files.isDirectory(path) ? "/" : ""))
-          .filter(name -> !name.startsWith("."))
+          .filter(path -> !path.getFileName().toString().startsWith("."))
+          .map(path -> path.getFileName() + (isDirectory(path) ? "/" : ""))
           .sorted()
           .toList();
     } catch (NoSuchFileException _) {
       return List.of();
     } catch (IOException | UncheckedIOException e) {
       throw createFailure("list", directory, e);
+    }
+  }
+
+  /** {@link Files#isDirectory} is false after an I/O error, which would hide a topic or history. */
+  private static boolean isDirectory(Path path) {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

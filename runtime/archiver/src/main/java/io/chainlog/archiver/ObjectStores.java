@@ -1,10 +1,15 @@
 package io.chainlog.archiver;
 
+import java.util.concurrent.TimeUnit;
+import io.chainlog.archive.store.MarkedObjectStore;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.cluster.ArchiveUrls;
 
 /** Opens the store of an archive's URL. */
 public final class ObjectStores {
+  /** A check costs a request, and an absent bucket is an error even without one. */
+  private static final long S3_CHECK_CACHE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private ObjectStores() {}
 
   /**
@@ -15,7 +20,7 @@ public final class ObjectStores {
   public static ObjectStore openStore(String url) {
     String normalized = ArchiveUrls.normalizeUrl(url);
     return normalized.startsWith("file:")
-        ? new DirectoryObjectStore(normalized)
-        : S3ObjectStore.openFromEnvironment(normalized);
+        ? new MarkedObjectStore(new DirectoryObjectStore(normalized), 0)
+        : new MarkedObjectStore(S3ObjectStore.openFromEnvironment(normalized), S3_CHECK_CACHE_NANOS);
   }
 }

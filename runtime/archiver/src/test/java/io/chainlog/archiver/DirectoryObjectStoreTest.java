@@ -1,5 +1,7 @@
 package io.chainlog.archiver;
 
+import io.chainlog.archive.store.MarkedObjectStore;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,7 +20,7 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
 
   @Override
   ObjectStore createStore() {
-    return ObjectStores.openStore(directory.resolve("an archive").toUri().toString());
+    return new DirectoryObjectStore(directory.resolve("an archive").toUri().toString());
   }
 
   @Test
@@ -33,6 +35,39 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
 
     assertThat(root.resolve(".uploads")).isEmptyDirectory();
     assertThat(store.listKeys("d/", "", 10)).containsExactly("d/a", "d/b");
+  }
+
+  @Test
+  void failsWhileItsVolumeIsUnmounted() throws IOException {
+    Path root = directory.resolve("mount");
+    String url = root.toUri().toString();
+    ObjectStore store = ObjectStores.openStore(url);
+    store.initializeRoot();
+    store.createObject("topics/a/b", List.of(new byte[1]));
+    Files.move(root, directory.resolve("volume"));
+    Files.createDirectory(root);
+
+    for (ObjectStore unmounted : List.of(store, ObjectStores.openStore(url))) {
+      for (ThrowingCallable operation :
+          List.<ThrowingCallable>of(
+              () -> unmounted.readSuffix("topics/a/b", 1),
+              () -> unmounted.readRange("topics/a/b", 0, 1),
+              () -> unmounted.listKeys("topics/", "", 1),
+              () -> unmounted.listDirectories("topics/"),
+              () -> unmounted.deleteObjects(List.of("topics/a/b")),
+              () -> unmounted.createObject("topics/a/c", List.of()))) {
+        assertThatThrownBy(operation)
+            .isInstanceOf(ObjectStoreException.class)
+            .hasMessageContaining("mount its volume");
+      }
+    }
+    assertThat(root).isEmptyDirectory();
+
+    Files.delete(root);
+    Files.move(directory.resolve("volume"), root);
+    assertThat(store.readSuffix("topics/a/c", 1)).isNull();
+    Files.delete(root.resolve(MarkedObjectStore.MARKER_KEY));
+    assertThat(ObjectStores.openStore(url).listDirectories("topics/")).containsExactly("a");
   }
 
   @Test

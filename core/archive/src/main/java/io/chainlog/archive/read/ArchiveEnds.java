@@ -1,5 +1,7 @@
 package io.chainlog.archive.read;
 
+import java.util.TreeMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.archive.format.ArchiveObject;
@@ -57,7 +59,8 @@ public final class ArchiveEnds {
       ObjectStore store, LogLocation location, long historyId, EndQuery query) {
     ArchivedLog selected = null;
     ArchiveEnd end = null;
-    for (ArchivedLog log : listHistories(store, location, historyId)) {
+    var failures = new TreeMap<Long, ArchiveIntegrityException>();
+    for (ArchivedLog log : listHistories(store, location, historyId, failures)) {
       try {
         if (agreesWithReplica(log, query)
             && (selected == null || HistorySelector.containsLastEntry(log, selected))) {
@@ -65,7 +68,7 @@ public final class ArchiveEnds {
           selected = log;
         }
       } catch (ArchiveIntegrityException e) {
-        LOGGER.warn("log {} cannot resume from a history: {}", location, e.getMessage());
+        failures.put(log.getHistory().historyId(), e);
       }
     }
     if (end == null
@@ -83,17 +86,43 @@ public final class ArchiveEnds {
               .formatted(store.formatUrl(location.formatDirectory()), query.search().minOffset()),
           null);
     }
+    failures.forEach(
+        (id, failure) -> {
+          if (hasEntryAfter(store, new ObjectName(location, id, Long.MAX_VALUE), endOffset, query)) {
+            throw new ObjectStoreException(
+                "log %s has archived entries after offset=%d, but %s"
+                    .formatted(location, endOffset, failure.getMessage()),
+                failure);
+          }
+          LOGGER.warn("log {} cannot resume from a history: {}", location, failure.getMessage());
+        });
     return isLater ? requireNonNull(end) : ArchiveEnd.NONE;
   }
 
+  /** Reads only the last object of a history, so that the log waits for the repair of others. */
+  private static boolean hasEntryAfter(
+      ObjectStore store, ObjectName highestName, long endOffset, EndQuery query) {
+    try {
+      return highestName.listDescending(store, 1).stream()
+          .flatMap(name -> ArchiveObject.openObject(store, name).getFooter().blocks().stream())
+          .anyMatch(
+              block ->
+                  !block.isGap()
+                      && block.endOffset() > endOffset
+                      && OffsetRanges.findRange(query.search().hiddenRanges(), block.endOffset() - 1) == null);
+    } catch (ArchiveIntegrityException _) {
+      return false;
+    }
+  }
+
   private static List<ArchivedLog> listHistories(
-      ObjectStore store, LogLocation location, long historyId) {
+      ObjectStore store, LogLocation location, long historyId, Map<Long, ArchiveIntegrityException> failures) {
     var histories = new ArrayList<ArchivedLog>();
     for (long id : historyId == 0 ? location.listHistoryIds(store) : List.of(historyId)) {
       try {
         histories.add(ArchivedLog.openHistory(store, location, id));
       } catch (ArchiveIntegrityException e) {
-        LOGGER.warn("log {} cannot resume from a history: {}", location, e.getMessage());
+        failures.put(id, e);
       }
     }
     histories.sort(Comparator.comparingLong(log -> log.getHistory().timeMs()));

@@ -12,6 +12,9 @@ public interface ObjectStore {
   /** Returns the URL of the root, without a trailing slash. */
   String getUrl();
 
+  /** Makes an empty location an archive, so that a {@link MarkedObjectStore} accepts it. */
+  default void initializeRoot() {}
+
   /**
    * Stores the concatenated {@code parts} atomically, unless {@code key} exists. After an
    * exception, the object may exist or appear later.

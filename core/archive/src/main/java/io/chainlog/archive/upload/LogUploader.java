@@ -1,5 +1,6 @@
 package io.chainlog.archive.upload;
 
+import io.chainlog.archive.store.MarkedObjectStore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -113,6 +114,7 @@ public final class LogUploader {
     // A trim of any log then implies that a reader finds the topic.
     if (!status.confirmed() || status.log() == 0) {
       confirmHistory();
+      ArchiveWriters.registerCluster(store, job);
       StoredTopic.storeTopic(store, job.topic(), job.timeMs());
     }
     ArchivedLog archive = openHistory();
@@ -148,13 +150,16 @@ public final class LogUploader {
    * copies that the compaction made before that trim. The status may show the trim before them.
    */
   private long findTrimOffset(long endOffset) {
-    return ArchiveReference.isServed(job.topic()) || endOffset >= targetOffset
-        ? status.trimOffset()
-        : ObjectFooter.UNKNOWN_TRIM_OFFSET;
+    if (!ArchiveReference.isServed(job.topic()) && endOffset < targetOffset) {
+      return ObjectFooter.UNKNOWN_TRIM_OFFSET;
+    }
+    return job.limit() == null ? status.trimOffset() : job.limit().trimOffset();
   }
 
   private long findTargetOffset() {
-    if (ArchiveReference.isServed(job.topic())) {
+    if (job.limit() != null) {
+      return job.limit().endOffset();
+    } else if (ArchiveReference.isServed(job.topic())) {
       return status.commitOffset();
     }
     var log = new LogName(job.topic().name(), status.log());
@@ -203,7 +208,7 @@ public final class LogUploader {
 
   /** In a store that ignores the condition, a paused archiver would replace a verified object. */
   private void checkConditionalWrites() {
-    String key = "conditional-write-test";
+    String key = MarkedObjectStore.MARKER_KEY;
     List<byte[]> content = List.of(key.getBytes(UTF_8));
     store.createObject(key, content);
     if (store.createObject(key, content)) {

@@ -1,5 +1,8 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.controller.state.LogRecord;
+import io.chainlog.controller.retention.ArchiveRules;
+import io.chainlog.cluster.admin.ArchivedLogStatus;
 import io.chainlog.cluster.ArchiveSettings;
 import io.chainlog.cluster.ArchiveUrls;
 import io.chainlog.cluster.TopicDescriptor;
@@ -42,7 +45,11 @@ final class ArchiveOperations {
     var changes = new ArrayList<Change>();
     var effects = new ArrayList<>(listEffects(topic, url, request.reverify(), views));
     if (!url.equals(topic.archive().url()) || request.reverify()) {
-      changes.add(new Change.PutTopic(withUrl(topic, url)));
+      TopicDescriptor changed = withUrl(topic, url);
+      changes.add(new Change.PutTopic(changed));
+      if (isNewUrl(url)) {
+        changes.add(recordNewUrl(changed));
+      }
       TopicDescriptor snapshots = state.findTopic(TopicNames.formatSnapshotTopic(topic.name()));
       if (snapshots != null) {
         changes.add(new Change.PutTopic(withUrl(snapshots, url)));
@@ -71,6 +78,36 @@ final class ArchiveOperations {
       }
     }
     return AdminOutcome.createResult(request.preview(), changes, effects);
+  }
+
+  private boolean isNewUrl(String url) {
+    return !url.isEmpty()
+        && (state.getTopics().stream().noneMatch(topic -> topic.archive().url().equals(url))
+            || ArchiveRules.listNewUrls(state).contains(url));
+  }
+
+  /** The catalog omits a log's progress, so this record does not outlast the controllers' state. */
+  private Change recordNewUrl(TopicDescriptor topic) {
+    LogRecord log =
+        topic.logIds().stream()
+            .filter(logId -> !state.getSettings().restore().unverified().containsLog(logId))
+            .map(state::getLog)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    AdminException.rejectState(
+                        "all logs of topic '%s' wait for absent nodes; see chainlog cluster status"
+                            .formatted(topic.name())));
+    var progress =
+        new ArchiveProgress(
+            topic.archive().archiveId(),
+            0,
+            topic.archive().startOffsets().get(log.index()),
+            ArchivedLogStatus.NEW_URL_DIGEST,
+            0,
+            "",
+            false);
+    return new Change.PutLog(log.editLog().setArchive(progress).buildLog(), null);
   }
 
   AdminOutcome resumeArchives(boolean preview) {

@@ -1,5 +1,7 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.protocol.TopicNames;
+import java.util.Set;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.ArchiveStatus;
 import io.chainlog.cluster.admin.ArchivedLogStatus;
@@ -23,13 +25,14 @@ final class ArchiveStatusBuilder {
   static List<ArchiveStatus> buildArchives(
       ClusterState state, ClusterObserver observer, long clusterTimeMs, long nowMs) {
     var archives = new ArrayList<ArchiveStatus>();
+    Set<String> newUrls = ArchiveRules.listNewUrls(state);
     for (TopicDescriptor topic : state.getTopics()) {
       if (topic.archive().isEnabled()) {
         var logs = new ArrayList<ArchivedLogStatus>();
         for (int logId : topic.logIds()) {
           ChainView view = observer.viewChain(logId, nowMs);
           long lagMs = observer.getArchiveLags().computeLagMs(view, clusterTimeMs, nowMs);
-          logs.add(buildLog(state, view, lagMs));
+          logs.add(buildLog(state, view, lagMs, newUrls.contains(topic.archive().url())));
         }
         archives.add(new ArchiveStatus(topic, clusterTimeMs, logs));
       }
@@ -63,14 +66,14 @@ final class ArchiveStatusBuilder {
                       .filter(lagMs -> lagMs >= WARNING_LAG_MS)
                       .map(
                           lagMs ->
-                              "the archive of topic %s is %d s behind, and retention waits for it; check that chainlog archive run is running"
-                                  .formatted(topic, lagMs / 1000)))
+                              "the archive of topic %s is %d s behind, and retention waits for it; check that chainlog archive run is running, and that %s"
+                                  .formatted(topic, lagMs / 1000, topic.equals(TopicNames.CHECKPOINTS) ? "all archived logs are active and uploaded, because checkpoints follow them" : "the topic's logs are active")))
           .ifPresent(warnings::add);
     }
     return warnings;
   }
 
-  private static ArchivedLogStatus buildLog(ClusterState state, ChainView view, long lagMs) {
+  private static ArchivedLogStatus buildLog(ClusterState state, ChainView view, long lagMs, boolean isNewUrl) {
     ArchiveProgress progress = ArchiveProgress.findProgress(view.topic(), view.log());
     long historyId = ArchiveRules.computeHistoryId(state, view.log());
     int index = view.log().index();
@@ -81,7 +84,7 @@ final class ArchiveStatusBuilder {
         Math.max(view.getChain().trimOffset(), view.topic().archive().startOffsets().get(index)),
         progress.archivedOffset(),
         view.getCommitOffset(),
-        progress.digest(),
+        isNewUrl ? ArchivedLogStatus.NEW_URL_DIGEST : progress.historyId() == 0 ? "" : progress.digest(),
         progress.historyId() == historyId,
         lagMs,
         progress.failure(),

@@ -1,5 +1,8 @@
 package io.chainlog.controller.retention;
 
+import io.chainlog.cluster.admin.ArchivedLogStatus;
+import java.util.HashSet;
+import java.util.Set;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.TopicDescriptor;
@@ -86,6 +89,26 @@ public final class ArchiveRules {
             .reduce(
                 OffsetRanges.createRanges(topic.getFirstOffset(), startOffset),
                 OffsetRanges::mergeRanges));
+  }
+
+  /** Returns the URLs at which the cluster is known to have archived nothing since they were set. */
+  public static Set<String> listNewUrls(ClusterState state) {
+    var newUrls = new HashSet<String>();
+    var reportedUrls = new HashSet<String>();
+    for (TopicDescriptor topic : state.getTopics()) {
+      if (topic.archive().isEnabled()) {
+        for (int logId : topic.logIds()) {
+          ArchiveProgress progress = ArchiveProgress.findProgress(topic, state.getLog(logId));
+          if (progress.historyId() != 0) {
+            reportedUrls.add(topic.archive().url());
+          } else if (progress.digest().equals(ArchivedLogStatus.NEW_URL_DIGEST)) {
+            newUrls.add(topic.archive().url());
+          }
+        }
+      }
+    }
+    newUrls.removeAll(reportedUrls);
+    return newUrls;
   }
 
   /** Returns the id, positive and below 2^53, under which new objects of {@code log} are stored. */

@@ -273,7 +273,9 @@ public final class ArchiveWorkload implements AutoCloseable {
                 status = received.archives().isEmpty() ? status : received.archives().getFirst();
                 statuses = received.archives().isEmpty() ? statuses : received.archives();
                 received.archives().forEach(this::recordConfirmations);
-                archiver.handleStatus(isArchiving ? received.archives() : List.of());
+                if (isArchiving) {
+ archiver.handleStatus(received);
+}
               }
             });
   }

@@ -1,5 +1,6 @@
 package io.chainlog.simulator.archive;
 
+import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
@@ -64,9 +65,9 @@ final class SimulatedArchiver {
     objectBytes = (int) loop.drawLogUniform(1000, 100_000);
   }
 
-  void handleStatus(List<ArchiveStatus> archives) {
+  void handleStatus(ClusterStatus status) {
     jobs.values().removeIf(Coroutine::isFinished);
-    for (UploadJob job : schedule.listDueJobs(archives)) {
+    for (UploadJob job : schedule.listDueJobs(status, this::queryLatestOffset)) {
       var coroutine = new Coroutine();
       if (loop.getNowNanos() >= resumeNanos
           && jobs.putIfAbsent(job.getLocation(), coroutine) == null) {
@@ -89,6 +90,10 @@ final class SimulatedArchiver {
     client =
         new ClientMachine(cluster, name + "-" + ++machineCount, ClientOptions.UNLIMITED_TIMEOUT)
             .createClient(name);
+  }
+
+  private CompletableFuture<Long> queryLatestOffset(LogName log) {
+    return client.getOffsetRange(log).thenApply(LogRange::latestOffset);
   }
 
   private void runJob(UploadJob job, ClusterConnection connection) {
@@ -115,7 +120,7 @@ final class SimulatedArchiver {
 
     @Override
     public CompletableFuture<Long> getLatestOffset(LogName log) {
-      return client.getOffsetRange(log).thenApply(LogRange::latestOffset);
+      return queryLatestOffset(log);
     }
 
     @Override
