@@ -4,23 +4,33 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.archive.format.ExpiryMarkers;
 import io.chainlog.archive.format.IdSummary;
 import io.chainlog.archive.format.LogLocation;
+import io.chainlog.archive.format.StoredTopic;
 import io.chainlog.archive.read.ArchiveEnds;
+import io.chainlog.archive.read.ArchiveGrowth;
 import io.chainlog.archive.read.ArchivedLog;
 import io.chainlog.archive.read.ArchivedRequestIds;
+import io.chainlog.archive.read.HistorySelector;
 import io.chainlog.archive.read.RestorePlanner;
+import io.chainlog.archive.read.RestoreSource;
 import io.chainlog.archive.read.ScanRange;
+import io.chainlog.archive.read.SnapshotRestorePlanner;
 import io.chainlog.archive.upload.LogExpiry;
 import io.chainlog.archive.upload.UploadJob;
+import io.chainlog.cluster.ArchiveSettings;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.archive.ArchivedIds;
 import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -109,6 +119,121 @@ class ArchiveRestoreTest extends ArchiveFixture {
     store.deleteObject(archive.findLastName().formatKey());
     assertThat(archive.findLastName().firstOffset()).isGreaterThanOrEqualTo(30);
     assertThat(ArchiveEnds.findEnd(archive, List.of()).trimOffset()).isZero();
+  }
+
+  @Test
+  void reportsADamagedSummaryOfExpiredObjects() {
+    log.objectBytes = 2_000;
+    log.appendBatches(300);
+    log.uploadAll(store);
+    log.trimOffset = log.getEndOffset() - 1;
+    UploadJob job = log.createJob();
+    LogExpiry expiry = LogExpiry.planExpiry(store, job.topic(), job.log(), Long.MAX_VALUE);
+    expiry.keepRequestIds();
+    expiry.deleteObjects();
+    String key =
+        store.listKeys(IdSummary.formatDirectory(ModelLog.LOCATION, 1), "", 1000).getLast();
+    replaceObject(key, bytes -> flipBit(bytes, 10));
+
+    assertThat(listProblems()).singleElement().asString().contains(key);
+  }
+
+  @Test
+  void refusesATimeBeforeTheArchiveHasAllCheckpoints() {
+    log.topicName = TopicNames.CHECKPOINTS;
+    log.appendBatches(20);
+    log.trimOffset = log.archiveStartOffset = 30;
+    log.uploadAll(store);
+    log.appendBatches(5);
+    log.uploadAll(store);
+
+    for (int batchIndex : List.of(5, 15)) {
+      assertThatThrownBy(() -> checkCheckpoints(batchIndex)).hasMessageContaining("never archived");
+    }
+    checkCheckpoints(22);
+
+    log.trimOffset = 66;
+    log.appendBatches(5);
+    log.uploadAll(store);
+    ExpiryMarkers.storeMarker(store, log.createJob().getLocation(), 60);
+    assertThatThrownBy(() -> checkCheckpoints(22)).hasMessageContaining("have expired");
+    checkCheckpoints(30);
+  }
+
+  @Test
+  void refusesACompactedLogWithoutTheSnapshotAtItsStart() {
+    log.appendBatches(20);
+    log.trimOffset = log.archiveStartOffset = 30;
+    log.uploadAll(store);
+
+    for (long untilMs : List.of(log.batches.get(5).getTimestampMs(), Long.MAX_VALUE)) {
+      var planner =
+          new SnapshotRestorePlanner(openLog(), RestorePlanner.planLog(openLog(), untilMs), 0);
+      assertThatThrownBy(() -> planner.planLog(null, untilMs))
+          .hasMessageContaining("below offset=30");
+    }
+  }
+
+  @Test
+  void findsNoConflictInAGapAtTheEndOfTheCheckpoints() {
+    log.topicName = TopicNames.CHECKPOINTS;
+    log.appendBatches(5);
+    log.uploadAll(store);
+    ModelLog restored = log.copyLog(2);
+    restored.topicName = TopicNames.CHECKPOINTS;
+    log.appendGap(1000);
+    log.uploadAll(store);
+    restored.uploadAll(store);
+
+    ArchivedLog selected =
+        HistorySelector.selectHistory(store, log.createJob().getLocation(), Set.of());
+    assertThat(selected.getHistory().historyId()).isEqualTo(2);
+  }
+
+  @Test
+  void selectsTheTopicAndTheSettingsOfTheRestoredTime() {
+    storeSettings(1, 1000, 0, 1100);
+    storeSettings(1, 1000, 60_000, 2000);
+    storeSettings(1, 3000, 60_000, 3100);
+    storeSettings(2, 4000, 0, 4100);
+    storeSettings(2, 6000, 0, 6100);
+    List<RestoreSource> sources = RestoreSource.listSources(List.of(store), "events");
+
+    assertThat(List.of(500L, 3500L, 5000L, Long.MAX_VALUE))
+        .map(untilMs -> RestoreSource.selectSource(sources, untilMs).topic().topicId())
+        .containsExactly(1L, 1L, 2L, 2L);
+    assertThat(List.of(500L, 1500L, 2500L))
+        .map(untilMs -> sources.getLast().readSettings(untilMs).retentionMs())
+        .containsExactly(0L, 0L, 60_000L);
+  }
+
+  @Test
+  void changesTheHashOfTheEndsOnlyWithANewObject() {
+    TopicDescriptor topic = log.createJob().topic();
+    var hashes = new HashSet<>(List.of(ArchiveGrowth.hashEnds(store, topic)));
+    for (int count = 2; count < 5; count++) {
+      log.appendBatches(1);
+      log.uploadAll(store);
+      hashes.add(ArchiveGrowth.hashEnds(store, topic));
+      log.historyId++;
+      log.uploadAll(store);
+      hashes.add(ArchiveGrowth.hashEnds(store, topic));
+      assertThat(hashes).hasSize(count);
+    }
+  }
+
+  private void storeSettings(long topicId, long changeTimeMs, long retentionMs, long timeMs) {
+    var archive =
+        new ArchiveSettings("s3://bucket", 1, changeTimeMs, List.of(0L), List.of(), false);
+    var topic = new TopicDescriptor("events", topicId, List.of(0), 3, 2, 0, retentionMs);
+    StoredTopic.storeTopic(store, topic.withArchive(archive), timeMs);
+  }
+
+  /** Plans the restore of the first {@code batchCount} batches. */
+  private void checkCheckpoints(int batchCount) {
+    ArchivedLog archive = ArchivedLog.openHistory(store, log.createJob().getLocation(), 1);
+    long untilMs = log.batches.get(batchCount - 1).getTimestampMs() + 1;
+    RestorePlanner.checkCheckpoints(archive, RestorePlanner.planLog(archive, untilMs), 0);
   }
 
   private void assertAllIds() {

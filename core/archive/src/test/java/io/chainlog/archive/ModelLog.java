@@ -145,7 +145,8 @@ final class ModelLog implements ClusterConnection {
             0,
             failure,
             lostRanges),
- isActive, null);
+        isActive,
+        null);
   }
 
   void runJob(ObjectStore store, UploadJob job) {

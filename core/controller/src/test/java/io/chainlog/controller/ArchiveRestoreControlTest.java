@@ -2,6 +2,7 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.ArchiveSettings;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.TopicDescriptor;
@@ -54,6 +55,27 @@ class ArchiveRestoreControlTest {
   }
 
   @Test
+  void refusesTheRestoredUrlAfterItsLastTopicHasLeftIt() {
+    applyRequest(createRestore(createTopic("parcels", 0, 1)));
+    applyRequest(new AdminRequest.SetArchive("parcels", "", false, false));
+
+    var request = new AdminRequest.SetArchive("parcels", URL, false, false);
+    cluster.assertRefusal(cluster.sendAdmin(request), "only reads it");
+    applyRequest(new AdminRequest.ResumeArchive(false));
+    applyRequest(request);
+  }
+
+  @Test
+  void suspendsAnAgeLimitOnlyAfterALongStop() {
+    applyRequest(
+        createRestore(createAgedTopic("recent", 0, 1_000), createAgedTopic("old", 1, 60_000)));
+
+    assertThat(findTopic("recent").hasActiveAgeLimit()).isTrue();
+    assertThat(findTopic("old").ageLimitSuspended()).isTrue();
+    assertThat(findTopic("old").ageLimitResumeTimeMs()).isPositive();
+  }
+
+  @Test
   void restoresAsManyLogsAsAClusterCanHave() {
     AdminRequest request = createRestore(createTopics(4));
     assertThat(AdminJson.encodeJson(request).length()).isLessThan(300 * 16_384);
@@ -76,6 +98,15 @@ class ArchiveRestoreControlTest {
 
     cluster.assertRefusal(
         cluster.sendAdmin(createRestore(createTopic("a", 7, 1))), "has never had a topic");
+  }
+
+  private RestoredTopic createAgedTopic(String name, int logId, long stopMs) {
+    long timeMs =
+        ((AdminResponse.Revision) cluster.sendAdmin(new AdminRequest.GetRevision())).timeMs();
+    RestoredTopic restored = createTopic(name, logId, 1);
+    var archive = new ArchiveSettings(URL, 1, timeMs - stopMs, List.of(), List.of(), false);
+    return new RestoredTopic(
+        URL, restored.topic().withRetention(0, 100_000).withArchive(archive), restored.logs());
   }
 
   private static RestoredTopic[] createTopics(int topicCount) {

@@ -7,7 +7,8 @@ import java.util.List;
  * Where a topic is archived.
  *
  * @param url the archive's root, or empty if the topic has none
- * @param archiveId random for each change, so that no earlier report counts
+ * @param archiveId random for each change, so that no earlier report counts. See also {@link
+ *     #computeRestoredId}.
  * @param timeMs the cluster time of the change
  * @param startOffsets by log index, the trim offset at the change. The archive needs no earlier
  *     entry.
@@ -25,6 +26,14 @@ public record ArchiveSettings(
     @SinceVersion(ClusterVersion.RELEASE_1_2) boolean readOnly) {
   public static final ArchiveSettings NONE =
       new ArchiveSettings("", 0, 0, List.of(), List.of(), false);
+
+  /**
+   * Returns the {@code archiveId} of a restored topic. It records where the archive ended at the
+   * restore, also in the catalog, and the random {@code clusterId} makes it unique.
+   */
+  public static long computeRestoredId(long endHash, long clusterId) {
+    return (endHash ^ clusterId) << 11 >>> 11;
+  }
 
   public boolean isEnabled() {
     return !url.isEmpty();

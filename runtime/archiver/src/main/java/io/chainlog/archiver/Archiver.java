@@ -1,30 +1,24 @@
 package io.chainlog.archiver;
 
-import java.util.stream.Collectors;
-import io.chainlog.cluster.ArchiveSettings;
-import io.chainlog.archive.upload.UploadQueue;
 import static java.util.Objects.requireNonNullElse;
 
 import com.github.luben.zstd.util.Native;
-import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.upload.ClusterConnection;
 import io.chainlog.archive.upload.LogUploader;
 import io.chainlog.archive.upload.UploadJob;
+import io.chainlog.archive.upload.UploadQueue;
 import io.chainlog.archive.upload.UploadSchedule;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.client.ClientRuntime;
+import io.chainlog.cluster.ArchiveSettings;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.protocol.ErrorCode;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +27,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -140,7 +135,8 @@ public final class Archiver {
     }
   }
 
-  private synchronized void replaceJobs(List<UploadJob> dueJobs, ClusterStatus status, long requestNanos) {
+  private synchronized void replaceJobs(
+      List<UploadJob> dueJobs, ClusterStatus status, long requestNanos) {
     Set<String> urls =
         status.archives().stream()
             .map(archive -> archive.topic().archive())

@@ -1,9 +1,9 @@
 package io.chainlog.archiver;
 
-import java.util.concurrent.TimeUnit;
 import io.chainlog.archive.store.MarkedObjectStore;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.cluster.ArchiveUrls;
+import java.util.concurrent.TimeUnit;
 
 /** Opens the store of an archive's URL. */
 public final class ObjectStores {
@@ -21,6 +21,7 @@ public final class ObjectStores {
     String normalized = ArchiveUrls.normalizeUrl(url);
     return normalized.startsWith("file:")
         ? new MarkedObjectStore(new DirectoryObjectStore(normalized), 0)
-        : new MarkedObjectStore(S3ObjectStore.openFromEnvironment(normalized), S3_CHECK_CACHE_NANOS);
+        : new MarkedObjectStore(
+            S3ObjectStore.openFromEnvironment(normalized), S3_CHECK_CACHE_NANOS);
   }
 }

@@ -137,6 +137,33 @@ final class ArchiveRestoreIT {
     }
   }
 
+  @Test
+  void refusesToResumeAfterTheFormerClusterHasUploadedItsBacklog() throws Exception {
+    String url = directory.resolve("archive").toUri().toString();
+    try (LocalCluster former = startSingleNode("production");
+        LocalCluster restored = startSingleNode("restored")) {
+      Cli formerCli = Cli.createCli(former);
+      formerCli
+          .runCommand("topic create default --logs 1 --chain-length 1 --min-chain-length 1")
+          .assertSuccess();
+      formerCli.runCommand("topic set-archive default %s --yes".formatted(url)).assertSuccess();
+      appendEvents(former, "default", 0, 10);
+      startProcess(formerCli.createProcessBuilder("archive run --interval 200ms"));
+      waitUntilArchived(former);
+      killProcesses();
+      appendEvents(former, "default", 10, 20);
+
+      Cli cli = Cli.createCli(restored);
+      cli.runCommand("archive restore %s --yes".formatted(url)).assertSuccess();
+      cli.runCommand("archive resume").assertSuccess();
+      startProcess(formerCli.createProcessBuilder("archive run --interval 200ms"));
+      waitUntilArchived(former);
+
+      cli.runCommand("archive resume --yes").assertFailure("lacks the archived offsets 10 to 20");
+      cli.runCommand("archive resume --hide-later-uploads --yes").assertSuccess();
+    }
+  }
+
   private LocalCluster startSingleNode(String name) {
     return LocalCluster.startCluster(
         Clusters.createOptions(directory.resolve(name), 1, 0).setControllerCount(1).build());

@@ -8,6 +8,9 @@ import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.TopicNames;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -45,6 +48,19 @@ public record StoredTopic(
     return topic;
   }
 
+  /** Returns the last intact version from before {@code timeMs}, or else the oldest one. */
+  public static StoredTopic readTopicAt(ObjectStore store, String name, long topicId, long timeMs) {
+    String boundKey = formatSettingsKey(name, topicId, timeMs);
+    List<String> keys =
+        store.listKeys(formatSettingsDirectory(name, topicId), "", Integer.MAX_VALUE);
+    return Stream.concat(
+            keys.stream().filter(key -> key.compareTo(boundKey) > 0), keys.reversed().stream())
+        .map(key -> findIntactVersion(store, key))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseGet(() -> readTopic(store, name, topicId));
+  }
+
   /** Adds a version unless the newest one is intact and equal, and verifies the result. */
   public static void storeTopic(ObjectStore store, TopicDescriptor topic, long timeMs) {
     // Parsed from text like a stored tree, so that equal numbers have equal node types.
@@ -53,10 +69,8 @@ public record StoredTopic(
         new StoredTopic(
             topic.name(), topic.topicId(), topic.logIds().size(), topic.keyHash(), settings);
     if (!stored.isNewestVersion(store)) {
-      String key =
-          formatSettingsDirectory(topic.name(), topic.topicId())
-              + HexFormat.of().toHexDigits(Long.MAX_VALUE - timeMs);
-      JsonDocuments.createDocument(store, key, stored);
+      JsonDocuments.createDocument(
+          store, formatSettingsKey(topic.name(), topic.topicId(), timeMs), stored);
       readTopic(store, topic.name(), topic.topicId());
     }
   }
@@ -75,6 +89,20 @@ public record StoredTopic(
 
   private static String formatSettingsDirectory(String name, long topicId) {
     return formatDirectory(name, topicId) + "settings/";
+  }
+
+  private static String formatSettingsKey(String name, long topicId, long timeMs) {
+    return formatSettingsDirectory(name, topicId)
+        + HexFormat.of().toHexDigits(Long.MAX_VALUE - timeMs);
+  }
+
+  /** An archiver replaces a damaged version by a newer one. */
+  private static @Nullable StoredTopic findIntactVersion(ObjectStore store, String key) {
+    try {
+      return JsonDocuments.findDocument(store, key, StoredTopic.class);
+    } catch (ArchiveIntegrityException _) {
+      return null;
+    }
   }
 
   private boolean isNewestVersion(ObjectStore store) {

@@ -1,7 +1,5 @@
 package io.chainlog.archive.read;
 
-import java.util.TreeMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.archive.format.ArchiveObject;
@@ -21,6 +19,8 @@ import io.chainlog.cluster.archive.EndQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,7 +88,8 @@ public final class ArchiveEnds {
     }
     failures.forEach(
         (id, failure) -> {
-          if (hasEntryAfter(store, new ObjectName(location, id, Long.MAX_VALUE), endOffset, query)) {
+          if (hasEntryAfter(
+              store, new ObjectName(location, id, Long.MAX_VALUE), endOffset, query)) {
             throw new ObjectStoreException(
                 "log %s has archived entries after offset=%d, but %s"
                     .formatted(location, endOffset, failure.getMessage()),
@@ -109,14 +110,19 @@ public final class ArchiveEnds {
               block ->
                   !block.isGap()
                       && block.endOffset() > endOffset
-                      && OffsetRanges.findRange(query.search().hiddenRanges(), block.endOffset() - 1) == null);
+                      && OffsetRanges.findRange(
+                              query.search().hiddenRanges(), block.endOffset() - 1)
+                          == null);
     } catch (ArchiveIntegrityException _) {
       return false;
     }
   }
 
   private static List<ArchivedLog> listHistories(
-      ObjectStore store, LogLocation location, long historyId, Map<Long, ArchiveIntegrityException> failures) {
+      ObjectStore store,
+      LogLocation location,
+      long historyId,
+      Map<Long, ArchiveIntegrityException> failures) {
     var histories = new ArrayList<ArchivedLog>();
     for (long id : historyId == 0 ? location.listHistoryIds(store) : List.of(historyId)) {
       try {
@@ -193,19 +199,26 @@ public final class ArchiveEnds {
   }
 
   private static long findTrimOffset(ArchivedLog log, long endOffset) {
+    return Math.max(findRecordedTrimOffset(log, endOffset, 0), log.getStartOffset());
+  }
+
+  /**
+   * Returns the last trim offset of at least {@code minOffset} in an object that ends at or below
+   * {@code endOffset}, or -1.
+   */
+  static long findRecordedTrimOffset(ArchivedLog log, long endOffset, long minOffset) {
     for (ObjectName name = log.findName(endOffset - 1);
         name != null;
         name = log.findName(name.firstOffset() - 1)) {
       try {
         ObjectFooter footer = ArchiveObject.openObject(log.getStore(), name).getFooter();
-        if (footer.getEndOffset() <= endOffset
-            && footer.trimOffset() != ObjectFooter.UNKNOWN_TRIM_OFFSET) {
-          return Math.max(footer.trimOffset(), log.getStartOffset());
+        if (footer.getEndOffset() <= endOffset && footer.trimOffset() >= minOffset) {
+          return footer.trimOffset();
         }
       } catch (ArchiveIntegrityException _) {
         // An earlier trim offset is valid too, and the copy reports the object.
       }
     }
-    return log.getStartOffset();
+    return ObjectFooter.UNKNOWN_TRIM_OFFSET;
   }
 }

@@ -63,6 +63,7 @@ public final class ArchiveVerifier {
     if (previous != null && endOffset < log.getHistory().forkOffset()) {
       problems.add(log.createMissingFailure(endOffset).getMessage());
     }
+    ArchivedRequestIds.findSummaryProblem(log).ifPresent(problems::add);
     return new Report(log.getHistory().historyId(), startOffset, endOffset, names.size(), problems);
   }
 

@@ -13,6 +13,7 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.archive.ArchivedIds;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,32 @@ public final class ArchivedRequestIds {
       }
       offset = Math.min(offset, owner.getHistory().forkOffset());
     }
+  }
+
+  /** Checks the summaries that have the only request ids of the expired objects. */
+  static Optional<String> findSummaryProblem(ArchivedLog log) {
+    for (long endOffset = log.getStartOffset(); endOffset > log.getHistory().startOffset(); ) {
+      IdSummary summary = findSummary(log, endOffset);
+      if (summary == null || summary.getEndOffset() < endOffset) {
+        return Optional.of(
+            "object %s is missing or damaged: it has the request ids of expired entries below offset=%d"
+                .formatted(log.getStore().formatUrl(findSummaryKey(log, endOffset)), endOffset));
+      }
+      endOffset = summary.exact().range().fromOffset();
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the key in the nearest history that has it, or else in the oldest. */
+  private static String findSummaryKey(ArchivedLog log, long endOffset) {
+    String key =
+        OffsetKeys.formatKey(
+            IdSummary.formatDirectory(log.getLocation(), log.getHistory().historyId()), endOffset);
+    return log.hasParent()
+            && endOffset <= log.getHistory().forkOffset()
+            && log.getStore().readSuffix(key, 1) == null
+        ? findSummaryKey(log.getParent(), endOffset)
+        : key;
   }
 
   /** Adds the ids of the entries of {@code object} in {@code range}. */

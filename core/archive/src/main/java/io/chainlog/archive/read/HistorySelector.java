@@ -7,6 +7,8 @@ import io.chainlog.archive.format.ObjectName;
 import io.chainlog.archive.format.StoredHistory;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.cluster.ArchiveEnd;
+import io.chainlog.protocol.TopicNames;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -111,6 +113,16 @@ public final class HistorySelector {
       return last.getEnd().offset() > name.firstOffset();
     }
     long offset = footer.getEndOffset() - 1;
+    // A restore resumes this topic before a gap at its end.
+    if (footer.findBlock(offset).isGap()
+        && log.getLocation().topic().equals(TopicNames.CHECKPOINTS)) {
+      ArchiveEnd end = ArchiveEnds.findEnd(other, List.of());
+      long entryOffset = end == null ? -1 : end.position().offset() - 1;
+      return entryOffset < log.getStartOffset()
+          || (entryOffset < last.getEnd().offset()
+              && log.getObject(entryOffset).readFingerprint(entryOffset)
+                  == other.getObject(entryOffset).readFingerprint(entryOffset));
+    }
     return offset < last.getEnd().offset()
         && log.getObject(offset).readFingerprint(offset) == footer.lastFingerprint();
   }

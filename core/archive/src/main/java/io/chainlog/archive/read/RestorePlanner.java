@@ -1,38 +1,23 @@
 package io.chainlog.archive.read;
 
 import io.chainlog.archive.format.ArchiveObject;
-import io.chainlog.archive.format.LogLocation;
-import io.chainlog.archive.format.ObjectName;
-import io.chainlog.archive.format.StoredTopic;
-import io.chainlog.archive.store.ArchiveIntegrityException;
-import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.client.LogEntry;
-import io.chainlog.client.snapshot.SnapshotPage;
 import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
-import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.RestoredTopic;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what an archive can restore of a topic. It reads a few objects of each log. */
 public final class RestorePlanner {
-  private RestorePlanner() {}
+  /** The plan for a log of which the archive has no history. */
+  public static final RestoredTopic.RestoredLog ABSENT_LOG =
+      new RestoredTopic.RestoredLog(0, 0, 0, LogPosition.ZERO, 0);
 
-  /** Returns the settings of the topic that had {@code name} last. */
-  public static TopicDescriptor readNewestTopic(ObjectStore store, String name) {
-    return StoredTopic.listTopicIds(store, name).stream()
-        .map(topicId -> StoredTopic.readTopic(store, name, topicId).decodeSettings())
-        .max(Comparator.comparingLong(topic -> topic.archive().timeMs()))
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "the archive at %s has no topic '%s'".formatted(store.getUrl(), name)));
-  }
+  private RestorePlanner() {}
 
   /**
    * Plans the restore of the entries that are older than {@code untilMs}.
@@ -40,31 +25,31 @@ public final class RestorePlanner {
    * @throws IllegalArgumentException if all of those have expired
    */
   public static RestoredTopic.RestoredLog planLog(ArchivedLog log, long untilMs) {
+    LogEntry later = untilMs == Long.MAX_VALUE ? null : findFirstEntry(log, untilMs);
     List<OffsetRange> hiddenRanges =
-        untilMs == Long.MAX_VALUE ? List.of() : findLaterOffsets(log, untilMs);
+        later == null ? List.of() : OffsetRanges.createRanges(later.getOffset(), Long.MAX_VALUE);
     return planEnd(log, ArchiveEnds.findEnd(log, hiddenRanges));
   }
 
   /**
-   * Plans the restore of a snapshot log up to its last snapshot that has only entries which {@code
-   * compactedLog} restores.
+   * Requires that {@code restored} has every checkpoint that was current at its end. Those from
+   * before the archive's start are only in the copies of a later compaction.
    *
-   * @throws IllegalArgumentException if that snapshot has expired
+   * @param firstOffset that of the topic
+   * @throws IllegalArgumentException if it may lack one
    */
-  public static RestoredTopic.RestoredLog planSnapshotLog(
-      ArchivedLog log, RestoredTopic.RestoredLog compactedLog) {
-    long maxOffset = Math.max(compactedLog.end().offset() - 1, compactedLog.startOffset());
-    ArchiveEnd end = ArchiveEnds.findEnd(log, List.of());
-    while (end != null) {
-      long offset = end.position().offset() - 1;
-      SnapshotPage page = SnapshotPage.decodePage(readEntry(log, offset));
-      if (page != null && page.manifest().endOffset() <= maxOffset) {
-        break;
-      }
-      long nextOffset = page == null ? offset : Math.min(offset, page.manifest().firstPageOffset());
-      end = ArchiveEnds.findEnd(log, OffsetRanges.createRanges(nextOffset, Long.MAX_VALUE));
+  public static void checkCheckpoints(
+      ArchivedLog log, RestoredTopic.RestoredLog restored, long firstOffset) {
+    long startOffset = log.getStartOffset();
+    if (startOffset > firstOffset
+        && ArchiveEnds.findRecordedTrimOffset(log, restored.end().offset(), startOffset) < 0) {
+      throw new IllegalArgumentException(
+          "the archive lacks checkpoints of the time of the restore, because the entries of log %s below offset=%d %s"
+              .formatted(
+                  log.getLocation(),
+                  startOffset,
+                  restored.expiredOffset() > 0 ? "have expired" : "were never archived"));
     }
-    return planEnd(log, end);
   }
 
   /** {@code offset} must not be in a gap. */
@@ -77,7 +62,7 @@ public final class RestorePlanner {
         .orElseThrow();
   }
 
-  private static RestoredTopic.RestoredLog planEnd(ArchivedLog log, @Nullable ArchiveEnd end) {
+  static RestoredTopic.RestoredLog planEnd(ArchivedLog log, @Nullable ArchiveEnd end) {
     long startOffset = log.getHistory().startOffset();
     if (end != null) {
       // Its archiver may have stopped before it had read the object back.
@@ -97,39 +82,23 @@ public final class RestorePlanner {
         findLastEpoch(log));
   }
 
-  /** Returns the time of the log's newest archived entry in any history, or 0. */
-  public static long findLastTimestamp(ObjectStore store, LogLocation location) {
-    long timestampMs = 0;
-    for (long historyId : location.listHistoryIds(store)) {
-      for (ObjectName name :
-          new ObjectName(location, historyId, Long.MAX_VALUE).listDescending(store, 1)) {
-        try {
-          timestampMs =
-              Math.max(timestampMs, ArchiveObject.openObject(store, name).getEnd().timestampMs());
-        } catch (ArchiveIntegrityException _) {
-          // No archiver continues a history after such an object.
-        }
-      }
-    }
-    return timestampMs;
-  }
-
-  private static List<OffsetRange> findLaterOffsets(ArchivedLog log, long untilMs) {
-    var ranges = new ArrayList<OffsetRange>();
+  /** Returns the first entry from {@code fromTimeMs} on. */
+  static @Nullable LogEntry findFirstEntry(ArchivedLog log, long fromTimeMs) {
+    var entries = new ArrayList<LogEntry>();
     var visitor =
         new ArchiveScanner.Visitor() {
           @Override
           public boolean visitEntry(LogEntry entry) {
-            ranges.add(new OffsetRange(entry.getOffset(), Long.MAX_VALUE));
+            entries.add(entry);
             return false;
           }
 
           @Override
           public void visitGap(long fromOffset, long toOffset) {}
         };
-    var range = new ScanRange(ScanRange.OLDEST, untilMs, Long.MAX_VALUE, null);
+    var range = new ScanRange(ScanRange.OLDEST, fromTimeMs, Long.MAX_VALUE, null);
     new ArchiveScanner(log, range, visitor, Runnable::run).scanEntries();
-    return ranges;
+    return entries.isEmpty() ? null : entries.getFirst();
   }
 
   private static long findLastEpoch(ArchivedLog log) {

@@ -1,6 +1,5 @@
 package io.chainlog.archive.upload;
 
-import java.util.concurrent.Future;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.client.LogName;
 import io.chainlog.protocol.TopicNames;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 

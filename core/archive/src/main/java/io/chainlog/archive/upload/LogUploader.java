@@ -1,6 +1,5 @@
 package io.chainlog.archive.upload;
 
-import io.chainlog.archive.store.MarkedObjectStore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import io.chainlog.archive.format.StoredTopic;
 import io.chainlog.archive.read.ArchivedLog;
 import io.chainlog.archive.read.EarlierIds;
 import io.chainlog.archive.store.ArchiveIntegrityException;
+import io.chainlog.archive.store.MarkedObjectStore;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.store.ObjectStoreException;
 import io.chainlog.client.ChainlogException;

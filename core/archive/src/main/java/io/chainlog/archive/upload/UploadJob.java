@@ -1,10 +1,10 @@
 package io.chainlog.archive.upload;
 
-import io.chainlog.protocol.TopicNames;
-import org.jspecify.annotations.Nullable;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.ArchivedLogStatus;
+import io.chainlog.protocol.TopicNames;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A log to archive, as one status of the cluster has shown it.
@@ -13,7 +13,12 @@ import io.chainlog.cluster.admin.ArchivedLogStatus;
  * @param limit null if the job may upload the whole log
  */
 public record UploadJob(
-    long clusterId, TopicDescriptor topic, long timeMs, ArchivedLogStatus log, boolean active, @Nullable Limit limit) {
+    long clusterId,
+    TopicDescriptor topic,
+    long timeMs,
+    ArchivedLogStatus log,
+    boolean active,
+    @Nullable Limit limit) {
   /** {@code endOffset} was the log's latest offset after a status had shown {@code trimOffset}. */
   public record Limit(long trimOffset, long endOffset) {
     static final Limit NO_ENTRIES = new Limit(0, 0);

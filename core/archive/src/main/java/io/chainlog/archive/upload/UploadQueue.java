@@ -88,7 +88,9 @@ public final class UploadQueue {
       UploadJob job = jobs.next();
       String url = job.topic().archive().url();
       if ((hasUnreservedWorker || jobCounts.getOrDefault(url, 0L) < reservedCount)
-          && (!isSuspect(job) || suspectCount < Math.max(1, workerCount / 2) || !jobCounts.containsKey(url))) {
+          && (!isSuspect(job)
+              || suspectCount < Math.max(1, workerCount / 2)
+              || !jobCounts.containsKey(url))) {
         jobs.remove();
         assignments.put(job.getLocation(), new Assignment(url, isSuspect(job)));
         return job;

@@ -1,22 +1,22 @@
 package io.chainlog.archive.upload;
 
-import io.chainlog.cluster.admin.LogStatus;
-import io.chainlog.cluster.admin.ClusterStatus;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.ArrayList;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import io.chainlog.client.LogName;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.ArchiveStatus;
 import io.chainlog.cluster.admin.ArchivedLogStatus;
+import io.chainlog.cluster.admin.ClusterStatus;
+import io.chainlog.cluster.admin.LogStatus;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the logs that are due. Entries wait in the log and not in the archiver, so its memory
@@ -48,7 +48,10 @@ public final class UploadSchedule {
   public List<UploadJob> listDueJobs(
       ClusterStatus status, Function<LogName, CompletableFuture<Long>> offsetQuery) {
     Set<Integer> activeLogIds =
-        status.logs().stream().filter(LogStatus::active).map(LogStatus::logId).collect(Collectors.toSet());
+        status.logs().stream()
+            .filter(LogStatus::active)
+            .map(LogStatus::logId)
+            .collect(Collectors.toSet());
     var jobs = new ArrayList<UploadJob>();
     for (ArchiveStatus archive : status.archives()) {
       TopicDescriptor topic = archive.topic();

@@ -108,7 +108,7 @@ public final class AdminPlanner {
           new ArchiveOperations(state, random, clusterTimeMs)
               .setArchive(set, getTopic(set.topic()), viewLogs(set.topic()));
       case AdminRequest.RestoreArchive restore ->
-          new ArchiveRestore(state, placement, random, clusterTimeMs).planRestore(restore);
+          new ArchiveRestore(state, placement, clusterTimeMs).planRestore(restore);
       case AdminRequest.ResumeArchive resume ->
           new ArchiveOperations(state, random, clusterTimeMs).resumeArchives(resume.preview());
       case AdminRequest.ExpireArchive expire ->

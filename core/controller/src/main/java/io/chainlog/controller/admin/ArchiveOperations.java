@@ -1,17 +1,18 @@
 package io.chainlog.controller.admin;
 
-import io.chainlog.controller.state.LogRecord;
-import io.chainlog.controller.retention.ArchiveRules;
-import io.chainlog.cluster.admin.ArchivedLogStatus;
 import io.chainlog.cluster.ArchiveSettings;
 import io.chainlog.cluster.ArchiveUrls;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.ArchivedLogStatus;
 import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.retention.ArchiveRules;
 import io.chainlog.controller.state.ArchiveProgress;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.LogRecord;
+import io.chainlog.controller.state.RestoreRecord;
 import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,6 +125,14 @@ final class ArchiveOperations {
     if (!topics.isEmpty() && checkpoints != null && !checkpoints.archive().isEnabled()) {
       changes.add(new Change.PutTopic(withUrl(checkpoints, topics.getFirst().archive().url())));
     }
+    RestoreRecord restore = state.getSettings().restore();
+    if (!restore.readOnlyUrls().isEmpty()) {
+      changes.add(
+          new Change.PutSettings(
+              state
+                  .getSettings()
+                  .withRestore(restore.editRecord(next -> next.readOnlyUrls = List.of()))));
+    }
     effects.add(
         topics.isEmpty()
             ? "No topic has a read-only archive."
@@ -163,8 +172,9 @@ final class ArchiveOperations {
   }
 
   private boolean isReadOnly(String url) {
-    return state.getTopics().stream()
-        .anyMatch(topic -> topic.archive().readOnly() && topic.archive().url().equals(url));
+    return state.getSettings().restore().readOnlyUrls().contains(url)
+        || state.getTopics().stream()
+            .anyMatch(topic -> topic.archive().readOnly() && topic.archive().url().equals(url));
   }
 
   private static String formatReadOnlyRefusal(String url) {

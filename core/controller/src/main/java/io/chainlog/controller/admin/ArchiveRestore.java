@@ -2,6 +2,7 @@ package io.chainlog.controller.admin;
 
 import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.ArchiveSettings;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.OffsetReservation;
@@ -10,6 +11,7 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.RestoredTopic;
 import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.controller.planning.Placement;
+import io.chainlog.controller.retention.RetentionRules;
 import io.chainlog.controller.state.ArchiveProgress;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
@@ -22,7 +24,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -33,15 +34,13 @@ import java.util.stream.Stream;
 final class ArchiveRestore {
   private final ClusterState state;
   private final Placement placement;
-  private final LongSupplier random;
   private final long clusterTimeMs;
   private final List<Change> changes = new ArrayList<>();
   private final List<String> effects = new ArrayList<>();
 
-  ArchiveRestore(ClusterState state, Placement placement, LongSupplier random, long clusterTimeMs) {
+  ArchiveRestore(ClusterState state, Placement placement, long clusterTimeMs) {
     this.state = state;
     this.placement = placement;
-    this.random = random;
     this.clusterTimeMs = clusterTimeMs;
   }
 
@@ -71,6 +70,13 @@ final class ArchiveRestore {
             next -> {
               next.baseEpoch = baseEpoch;
               next.minFirstOffset = resumeOffset;
+              if (state.getClusterVersion() >= ClusterVersion.RELEASE_1_3) {
+                next.readOnlyUrls =
+                    topics.stream()
+                        .map(topic -> ArchiveOperations.parseUrl(topic.url()))
+                        .distinct()
+                        .toList();
+              }
               // The restored checkpoints can refer to logs of topics that had no archive.
               next.minLogId = Math.max(next.minLogId, lastLogId + Adoption.SKIPPED_LOG_ID_COUNT);
             });
@@ -134,7 +140,8 @@ final class ArchiveRestore {
     var archive =
         new ArchiveSettings(
             ArchiveOperations.parseUrl(restored.url()),
-            random.getAsLong() >>> 11,
+            ArchiveSettings.computeRestoredId(
+                restored.topic().archive().archiveId(), state.getSettings().clusterId()),
             clusterTimeMs,
             logs.stream()
                 .map(
@@ -146,8 +153,7 @@ final class ArchiveRestore {
             logs.stream().map(RestoredTopic.RestoredLog::expiredOffset).toList(),
             /* readOnly= */ true);
     TopicDescriptor topic =
-        restored
-            .topic()
+        suspendAgeLimit(restored.topic())
             .withArchive(archive)
             .withReservation(
                 new OffsetReservation(restored.topic().getFirstOffset(), resumeOffset));
@@ -167,6 +173,21 @@ final class ArchiveRestore {
           "Topic %s was trimmed before its archive began. A retry of such an entry gets REQUEST_UNDECIDABLE."
               .formatted(topic.name()));
     }
+  }
+
+  /**
+   * The time since the restored state is a stop, after which its entries must not expire at once.
+   */
+  private TopicDescriptor suspendAgeLimit(TopicDescriptor topic) {
+    for (Change change :
+        RetentionRules.suspendAgeLimits(
+            state, List.of(topic), topic.archive().timeMs(), clusterTimeMs)) {
+      if (change instanceof Change.PutTopic(TopicDescriptor suspended)) {
+        effects.add("After the restore, %s".formatted(RetentionRules.formatSuspension(suspended)));
+        return suspended;
+      }
+    }
+    return topic;
   }
 
   /** A log without archived entries ends at its history's start, so that it reads those ids. */

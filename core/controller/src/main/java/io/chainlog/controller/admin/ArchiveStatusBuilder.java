@@ -1,7 +1,5 @@
 package io.chainlog.controller.admin;
 
-import io.chainlog.protocol.TopicNames;
-import java.util.Set;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.ArchiveStatus;
 import io.chainlog.cluster.admin.ArchivedLogStatus;
@@ -10,9 +8,11 @@ import io.chainlog.controller.retention.ArchiveRules;
 import io.chainlog.controller.session.ClusterObserver;
 import io.chainlog.controller.state.ArchiveProgress;
 import io.chainlog.controller.state.ClusterState;
+import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Builds the status of the archives, from which archivers also take their work. */
@@ -67,13 +67,19 @@ final class ArchiveStatusBuilder {
                       .map(
                           lagMs ->
                               "the archive of topic %s is %d s behind, and retention waits for it; check that chainlog archive run is running, and that %s"
-                                  .formatted(topic, lagMs / 1000, topic.equals(TopicNames.CHECKPOINTS) ? "all archived logs are active and uploaded, because checkpoints follow them" : "the topic's logs are active")))
+                                  .formatted(
+                                      topic,
+                                      lagMs / 1000,
+                                      topic.equals(TopicNames.CHECKPOINTS)
+                                          ? "all archived logs are active and uploaded, because checkpoints follow them"
+                                          : "the topic's logs are active")))
           .ifPresent(warnings::add);
     }
     return warnings;
   }
 
-  private static ArchivedLogStatus buildLog(ClusterState state, ChainView view, long lagMs, boolean isNewUrl) {
+  private static ArchivedLogStatus buildLog(
+      ClusterState state, ChainView view, long lagMs, boolean isNewUrl) {
     ArchiveProgress progress = ArchiveProgress.findProgress(view.topic(), view.log());
     long historyId = ArchiveRules.computeHistoryId(state, view.log());
     int index = view.log().index();
@@ -84,7 +90,9 @@ final class ArchiveStatusBuilder {
         Math.max(view.getChain().trimOffset(), view.topic().archive().startOffsets().get(index)),
         progress.archivedOffset(),
         view.getCommitOffset(),
-        isNewUrl ? ArchivedLogStatus.NEW_URL_DIGEST : progress.historyId() == 0 ? "" : progress.digest(),
+        isNewUrl
+            ? ArchivedLogStatus.NEW_URL_DIGEST
+            : progress.historyId() == 0 ? "" : progress.digest(),
         progress.historyId() == historyId,
         lagMs,
         progress.failure(),

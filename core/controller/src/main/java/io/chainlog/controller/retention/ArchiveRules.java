@@ -1,17 +1,17 @@
 package io.chainlog.controller.retention;
 
-import io.chainlog.cluster.admin.ArchivedLogStatus;
-import java.util.HashSet;
-import java.util.Set;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.ArchivedLogStatus;
 import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.controller.state.ArchiveProgress;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.DataLoss;
 import io.chainlog.controller.state.LogRecord;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** What the archive allows the controllers to trim. */
 public final class ArchiveRules {
@@ -91,7 +91,9 @@ public final class ArchiveRules {
                 OffsetRanges::mergeRanges));
   }
 
-  /** Returns the URLs at which the cluster is known to have archived nothing since they were set. */
+  /**
+   * Returns the URLs at which the cluster is known to have archived nothing since they were set.
+   */
   public static Set<String> listNewUrls(ClusterState state) {
     var newUrls = new HashSet<String>();
     var reportedUrls = new HashSet<String>();

@@ -8,7 +8,8 @@ import io.chainlog.cluster.TopicDescriptor;
  *
  * @param archiveId the {@link ArchiveSettings#archiveId} to which all other values belong
  * @param historyId the history in which {@code archivedOffset} was verified, or 0
- * @param digest that of the object that ends at {@code archivedOffset}. Before the first report it is empty, or {@code NEW_URL_DIGEST} in one log of each topic that got a new URL.
+ * @param digest that of the object that ends at {@code archivedOffset}. Before the first report it
+ *     is empty, or {@code NEW_URL_DIGEST} in one log of each topic that got a new URL.
  * @param timestampMs that of the last archived entry, or 0
  * @param failure why the last attempt failed, or empty
  * @param damaged whether an object was missing, damaged or foreign since the last success

@@ -31,6 +31,8 @@ import java.util.stream.Stream;
  *     of one backup therefore have different ids.
  * @param minFirstOffset new topics start at no lower offset, because a history that a restore has
  *     given up may have had topics of any name
+ * @param readOnlyUrls the archives from which the cluster was restored, until {@code archive
+ *     resume}. They outlast the topics that have them.
  */
 public record RestoreRecord(
     long restoreId,
@@ -46,10 +48,11 @@ public record RestoreRecord(
     @JsonProperty(defaultValue = "0") long baseEpochTimeMs,
     @SinceVersion(ClusterVersion.RELEASE_1_2) long historyId,
     @SinceVersion(ClusterVersion.RELEASE_1_2) UnverifiedState unverified,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) long minFirstOffset) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) long minFirstOffset,
+    @SinceVersion(ClusterVersion.RELEASE_1_3) List<String> readOnlyUrls) {
   public static final RestoreRecord NONE =
       new RestoreRecord(
-          0, "", 0, 0, 0, false, List.of(), 0, List.of(), 0, 0, UnverifiedState.NONE, 0);
+          0, "", 0, 0, 0, false, List.of(), 0, List.of(), 0, 0, UnverifiedState.NONE, 0, List.of());
 
   /** The components that {@link #editRecord} can change. */
   public static final class Editor {
@@ -61,6 +64,7 @@ public record RestoreRecord(
     public long historyId;
     public UnverifiedState unverified;
     public long minFirstOffset;
+    public List<String> readOnlyUrls;
     private boolean awaitsNodes;
     private List<String> lostNodeIds;
     private long minAdminRevision;
@@ -76,6 +80,7 @@ public record RestoreRecord(
       historyId = source.historyId;
       unverified = source.unverified;
       minFirstOffset = source.minFirstOffset;
+      readOnlyUrls = source.readOnlyUrls;
       awaitsNodes = source.awaitsNodes;
       lostNodeIds = source.lostNodeIds;
       minAdminRevision = source.minAdminRevision;
@@ -110,7 +115,8 @@ public record RestoreRecord(
         next.baseEpochTimeMs,
         next.historyId,
         next.unverified,
-        next.minFirstOffset);
+        next.minFirstOffset,
+        next.readOnlyUrls);
   }
 
   /** Clears what holds only during a halt. */

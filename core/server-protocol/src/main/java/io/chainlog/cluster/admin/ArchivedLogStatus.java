@@ -10,7 +10,8 @@ import java.util.List;
  * @param historyId names the directory for new objects. It changes whenever the log may continue
  *     differently from what the archive holds.
  * @param archivedOffset the end of the objects that an archiver has verified
- * @param digest that of the object that ends at {@code archivedOffset}, {@link #NEW_URL_DIGEST}, or empty
+ * @param digest that of the object that ends at {@code archivedOffset}, {@link #NEW_URL_DIGEST}, or
+ *     empty
  * @param confirmed whether an archiver has reported {@code archivedOffset} in {@code historyId}
  * @param lagMs how long the oldest entry after {@code archivedOffset} has waited, or 0 if there is
  *     none

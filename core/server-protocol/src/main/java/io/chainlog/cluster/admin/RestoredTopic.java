@@ -7,7 +7,10 @@ import java.util.List;
 /**
  * What an archive has of one topic.
  *
- * @param topic its last archived settings
+ * @param topic its settings. Of {@code archive}, a restore uses {@code archiveId} as the hash of
+ *     the archive's ends, and {@code timeMs} as the last time at which the restored state was
+ *     current. The command of 1.2.0 sends the archived values, which are a mismatch and an earlier
+ *     time.
  */
 public record RestoredTopic(String url, TopicDescriptor topic, List<RestoredLog> logs) {
   /**

@@ -6,6 +6,8 @@ import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.read.ArchivedLog;
 import io.chainlog.archive.read.HistorySelector;
 import io.chainlog.archive.read.RestorePlanner;
+import io.chainlog.archive.read.RestoreSource;
+import io.chainlog.archive.read.SnapshotRestorePlanner;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.upload.LogExpiry;
 import io.chainlog.cluster.TopicDescriptor;
@@ -114,13 +116,10 @@ public final class ArchiveWorkload implements AutoCloseable {
    * the reference logs. The store must then not change before {@link #resumeArchive}.
    */
   public AdminRequest planRestore(long untilMs) {
-    TopicDescriptor topic = RestorePlanner.readNewestTopic(store, Operator.TOPIC);
+    TopicDescriptor topic = readSettings(Operator.TOPIC, untilMs);
     var logs = new ArrayList<RestoredTopic.RestoredLog>();
     for (int index = 0; index < topic.logIds().size(); index++) {
-      var location = new LogLocation(topic.name(), topic.topicId(), index);
-      logs.add(
-          RestorePlanner.planLog(
-              HistorySelector.selectHistory(store, location, Set.of()), untilMs));
+      logs.add(RestorePlanner.planLog(selectHistory(topic, index), untilMs));
       RestoredTopic.RestoredLog log = logs.getLast();
       long endOffset =
           Math.max(
@@ -137,7 +136,7 @@ public final class ArchiveWorkload implements AutoCloseable {
     }
     var topics = new ArrayList<>(List.of(new RestoredTopic(URL, topic, logs)));
     if (isCompacted) {
-      topics.add(planSnapshotRestore(logs));
+      topics.add(planSnapshotRestore(topic, logs, untilMs));
     }
     readOnlyInvariant = new ReadOnlyArchiveIsUnchanged(store);
     archivers.forEach(SimulatedArchiver::replaceClient);
@@ -145,15 +144,27 @@ public final class ArchiveWorkload implements AutoCloseable {
     return new AdminRequest.RestoreArchive(topics, false);
   }
 
-  private RestoredTopic planSnapshotRestore(List<RestoredTopic.RestoredLog> compactedLogs) {
-    TopicDescriptor topic =
-        RestorePlanner.readNewestTopic(store, TopicNames.formatSnapshotTopic(Operator.TOPIC));
+  private TopicDescriptor readSettings(String name, long untilMs) {
+    return RestoreSource.selectSource(RestoreSource.listSources(List.of(store), name), untilMs)
+        .readSettings(untilMs);
+  }
+
+  private ArchivedLog selectHistory(TopicDescriptor topic, int logIndex) {
+    var location = new LogLocation(topic.name(), topic.topicId(), logIndex);
+    return HistorySelector.selectHistory(store, location, Set.of());
+  }
+
+  private RestoredTopic planSnapshotRestore(
+      TopicDescriptor compacted, List<RestoredTopic.RestoredLog> compactedLogs, long untilMs) {
+    TopicDescriptor topic = readSettings(TopicNames.formatSnapshotTopic(Operator.TOPIC), untilMs);
     var logs = new ArrayList<RestoredTopic.RestoredLog>();
     for (int index = 0; index < compactedLogs.size(); index++) {
-      var location = new LogLocation(topic.name(), topic.topicId(), index);
       RestoredTopic.RestoredLog log =
-          RestorePlanner.planSnapshotLog(
-              HistorySelector.selectHistory(store, location, Set.of()), compactedLogs.get(index));
+          new SnapshotRestorePlanner(
+                  selectHistory(compacted, index),
+                  compactedLogs.get(index),
+                  compacted.getFirstOffset())
+              .planLog(selectHistory(topic, index), untilMs);
       logs.add(log);
       cluster
           .getChecker()
@@ -274,8 +285,8 @@ public final class ArchiveWorkload implements AutoCloseable {
                 statuses = received.archives().isEmpty() ? statuses : received.archives();
                 received.archives().forEach(this::recordConfirmations);
                 if (isArchiving) {
- archiver.handleStatus(received);
-}
+                  archiver.handleStatus(received);
+                }
               }
             });
   }

@@ -1,6 +1,5 @@
 package io.chainlog.simulator.archive;
 
-import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
@@ -20,7 +19,7 @@ import io.chainlog.client.SubscriptionListener;
 import io.chainlog.client.core.ClientCore;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
-import io.chainlog.cluster.admin.ArchiveStatus;
+import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.Operator;
@@ -28,7 +27,6 @@ import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.workload.ClientMachine;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

@@ -2,6 +2,7 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.archive.store.MemoryObjectStore;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
@@ -11,6 +12,7 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.TopicConfig;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.protocol.TopicNames;
 import io.chainlog.simulator.archive.ArchiveWorkload;
 import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.Operator;
@@ -20,7 +22,10 @@ import io.chainlog.simulator.invariant.ReferenceLog;
 import io.chainlog.simulator.workload.ClientMachine;
 import io.chainlog.simulator.workload.WireClient;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,15 +64,17 @@ final class CompactedRestoreScenarioTest extends ArchivedScenario {
     waitUntil("the archive is complete", archive::isComplete);
   }
 
-  private void runWorkload(long minKeyBytes, long minTrimOffset) {
+  private void runWorkload(long minKeyBytes, long minTrimOffset, boolean awaitsRepairs) {
     workload = new CompactionWorkload(cluster, operator, CONFIG, "", minKeyBytes);
     log = workload.getLog();
     workload.startCompactors();
     workload.startLoad();
     runFor(3_000);
     archive.stopFaults();
-    // A restore refuses a damaged last object, as it must.
-    waitUntil("the damaged objects are replaced", archive.createProgressCondition());
+    // A restore of all entries refuses a damaged last object, as it must.
+    if (awaitsRepairs) {
+      waitUntil("the damaged objects are replaced", archive.createProgressCondition());
+    }
     waitUntil(
         "compactions have passed " + minTrimOffset, () -> log.getTrimOffset() > minTrimOffset);
     runFor(loop.getRandom().nextInt(2_000));
@@ -79,21 +86,36 @@ final class CompactedRestoreScenarioTest extends ArchivedScenario {
 
   @RepeatedTest(SEED_COUNT)
   void restoresTheLatestArchivedEntryOfEachKey() {
-    runWorkload(KEY_BYTES, 400);
+    runWorkload(KEY_BYTES, 400, /* awaitsRepairs= */ true);
     restoreAndCheck(Long.MAX_VALUE);
   }
 
   /** A compaction then covers as few as two keys, and the next one follows at once. */
   @RepeatedTest(SEED_COUNT)
   void restoresBetweenPartialCompactions() {
-    runWorkload(100, 20);
+    runWorkload(100, 400, /* awaitsRepairs= */ true);
     restoreAndCheck(Long.MAX_VALUE);
   }
 
   @RepeatedTest(SEED_COUNT)
   void restoresTheKeysOfAnEarlierTime() {
-    runWorkload(KEY_BYTES, 400);
+    runWorkload(KEY_BYTES, 400, /* awaitsRepairs= */ false);
     restoreAndCheck(log.getEntry(loop.getRandom().nextInt(50, 400)).batch().getTimestampMs());
+  }
+
+  @RepeatedTest(3)
+  void restoresAnEarlierTimeDespiteADamagedLastSnapshotObject() {
+    runWorkload(KEY_BYTES, 400, /* awaitsRepairs= */ false);
+    MemoryObjectStore store = cluster.getBucket().getStore();
+    String directory = "topics/%s/".formatted(TopicNames.formatSnapshotTopic(Operator.TOPIC));
+    String key =
+        store.listKeys(directory, "", Integer.MAX_VALUE).stream()
+            .filter(name -> name.contains("/entries/"))
+            .min(Comparator.comparing(name -> name.substring(name.indexOf("/entries/"))))
+            .orElseThrow();
+    store.createObject(key, List.of(Arrays.copyOf(store.deleteObject(key), 10)));
+
+    restoreAndCheck(log.getEntry(50).batch().getTimestampMs());
   }
 
   private void restoreAndCheck(long untilMs) {

@@ -1,8 +1,11 @@
 package io.chainlog.cli.admin;
 
+import io.chainlog.archive.format.ChainEnd;
 import io.chainlog.archive.format.LogLocation;
-import io.chainlog.archive.read.RestorePlanner;
+import io.chainlog.archive.read.ArchiveGrowth;
+import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.archive.store.ObjectStoreException;
 import io.chainlog.archive.upload.LogExpiry;
 import io.chainlog.archiver.Archiver;
 import io.chainlog.archiver.ObjectStores;
@@ -13,15 +16,18 @@ import io.chainlog.cli.support.ConnectionOptions;
 import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.cli.support.TextTable;
 import io.chainlog.cli.support.UsageException;
+import io.chainlog.cluster.ArchiveSettings;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.ArchiveStatus;
 import io.chainlog.cluster.admin.ArchivedLogStatus;
+import io.chainlog.cluster.admin.ClusterStatus;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -154,32 +160,59 @@ public final class ArchiveCommand {
       name = "resume",
       description = "Let a restored cluster write to its archive. Never do this in a drill.")
   void resumeArchive(
+      @Option(
+              names = "--hide-later-uploads",
+              description = "Give up what the former cluster has uploaded since the restore.")
+          boolean hidesLaterUploads,
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
-    for (ArchiveStatus archive : connection.fetchStatus().archives()) {
+    ClusterStatus status = connection.fetchStatus();
+    var effects = new ArrayList<String>();
+    for (ArchiveStatus archive : status.archives()) {
       if (archive.topic().archive().readOnly()) {
-        checkUnused(archive.topic());
+        effects.addAll(describeLaterUploads(archive, status.clusterId()));
       }
     }
-    connection.sendChange(new AdminRequest.ResumeArchive(change.isPreview()), output);
+    if (!effects.isEmpty() && !hidesLaterUploads) {
+      throw new CommandException(
+          "the archive has grown since the restore: %s Stop the former cluster's archivers, and restore again; or pass --hide-later-uploads, after which only read --archive --history has them"
+              .formatted(effects.getFirst()));
+    }
+    connection.sendChange(new AdminRequest.ResumeArchive(change.isPreview()), effects, output);
   }
 
-  private static void checkUnused(TopicDescriptor topic) {
+  /** A backlog is older than the restore, so its timestamps do not show it. */
+  private static List<String> describeLaterUploads(ArchiveStatus archive, long clusterId) {
+    TopicDescriptor topic = archive.topic();
     ObjectStore store = ObjectStores.openStore(topic.archive().url());
-    IntStream.range(0, topic.logIds().size())
-        .parallel()
-        .mapToObj(index -> new LogLocation(topic.name(), topic.topicId(), index))
-        .filter(
-            location ->
-                RestorePlanner.findLastTimestamp(store, location) > topic.archive().timeMs())
-        .findFirst()
-        .ifPresent(
-            location -> {
-              throw new CommandException(
-                  "%s has entries of log %s from after the restore, so another cluster writes to it; restore again once that has stopped, or set another URL"
-                      .formatted(store.getUrl(), location));
-            });
+    long endHash = ArchiveGrowth.hashEnds(store, topic);
+    boolean hasGrown =
+        ArchiveSettings.computeRestoredId(endHash, clusterId) != topic.archive().archiveId();
+    return !hasGrown
+        ? List.of()
+        : archive.logs().parallelStream()
+            .flatMap(log -> describeHiddenEntries(store, topic, log).stream())
+            .toList();
+  }
+
+  private static Optional<String> describeHiddenEntries(
+      ObjectStore store, TopicDescriptor topic, ArchivedLogStatus log) {
+    var location = new LogLocation(topic.name(), topic.topicId(), log.log());
+    List<ChainEnd> ends = ArchiveGrowth.listEnds(store, location);
+    if (ends.stream().anyMatch(end -> end.timestampMs() > topic.archive().timeMs())) {
+      throw new CommandException(
+          "%s has entries of log %s from after the restore, so another cluster writes to it; restore again once that has stopped, or set another URL"
+              .formatted(store.getUrl(), location));
+    }
+    return ends.stream()
+        .map(ChainEnd::offset)
+        .filter(offset -> offset > log.archivedOffset())
+        .max(Comparator.naturalOrder())
+        .map(
+            offset ->
+                "Log %s lacks the archived offsets %d to %d."
+                    .formatted(location, log.archivedOffset(), offset));
   }
 
   @Command(
@@ -199,31 +232,49 @@ public final class ArchiveCommand {
       @Mixin OutputOptions output) {
     List<ArchiveStatus> archives =
         ArchiveVerification.selectArchives(connection.fetchStatus().archives(), topicName);
+    var failures = new ArrayList<String>();
     for (ArchiveStatus archive : archives) {
-      TopicDescriptor topic = archive.topic();
-      if (topic.archive().readOnly()) {
-        throw new CommandException(
-            "this cluster was restored from %s and only reads it".formatted(topic.archive().url()));
+      try {
+        expireTopic(archive, endTime, change, connection, output);
+      } catch (ArchiveIntegrityException | ObjectStoreException | IllegalArgumentException e) {
+        failures.add(
+            "topic %s has not expired: %s".formatted(archive.topic().name(), e.getMessage()));
       }
-      ObjectStore store = ObjectStores.openStore(topic.archive().url());
-      List<LogExpiry> logs =
-          archive.logs().parallelStream()
-              .map(log -> LogExpiry.planExpiry(store, topic, log, endTime.toEpochMilli()))
-              .toList();
-      List<Long> offsets = logs.stream().map(LogExpiry::getOffset).toList();
-      List<String> effects = CheckpointEffects.describeExpiry(connection, topic.name(), offsets);
-      if (!change.isPreview()) {
-        logs.parallelStream().forEach(LogExpiry::keepRequestIds);
-      }
-      connection.sendChange(
-          new AdminRequest.ExpireArchive(
-              topic.name(), topic.archive().archiveId(), offsets, change.isPreview()),
-          effects,
-          output);
-      if (!change.isPreview()) {
-        long objectCount = logs.stream().mapToLong(LogExpiry::deleteObjects).sum();
-        System.err.printf("Deleted %d objects of topic %s.%n", objectCount, topic.name());
-      }
+    }
+    if (!failures.isEmpty()) {
+      throw new CommandException(String.join("; ", failures));
+    }
+  }
+
+  private static void expireTopic(
+      ArchiveStatus archive,
+      Instant endTime,
+      ChangeOptions change,
+      ConnectionOptions connection,
+      OutputOptions output) {
+    TopicDescriptor topic = archive.topic();
+    if (topic.archive().readOnly()) {
+      throw new CommandException(
+          "this cluster was restored from %s and only reads it".formatted(topic.archive().url()));
+    }
+    ObjectStore store = ObjectStores.openStore(topic.archive().url());
+    List<LogExpiry> logs =
+        archive.logs().parallelStream()
+            .map(log -> LogExpiry.planExpiry(store, topic, log, endTime.toEpochMilli()))
+            .toList();
+    List<Long> offsets = logs.stream().map(LogExpiry::getOffset).toList();
+    List<String> effects = CheckpointEffects.describeExpiry(connection, topic.name(), offsets);
+    if (!change.isPreview()) {
+      logs.parallelStream().forEach(LogExpiry::keepRequestIds);
+    }
+    connection.sendChange(
+        new AdminRequest.ExpireArchive(
+            topic.name(), topic.archive().archiveId(), offsets, change.isPreview()),
+        effects,
+        output);
+    if (!change.isPreview()) {
+      long objectCount = logs.stream().mapToLong(LogExpiry::deleteObjects).sum();
+      System.err.printf("Deleted %d objects of topic %s.%n", objectCount, topic.name());
     }
   }
 }

@@ -2,10 +2,13 @@ package io.chainlog.cli.admin;
 
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.format.StoredTopic;
+import io.chainlog.archive.read.ArchiveGrowth;
 import io.chainlog.archive.read.ArchivedLog;
 import io.chainlog.archive.read.HistorySelector;
 import io.chainlog.archive.read.OrderedPrefetcher;
 import io.chainlog.archive.read.RestorePlanner;
+import io.chainlog.archive.read.RestoreSource;
+import io.chainlog.archive.read.SnapshotRestorePlanner;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archiver.ObjectStores;
@@ -16,7 +19,7 @@ import io.chainlog.cli.support.OutputOptions;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointStore;
-import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.ArchiveSettings;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.LogStatus;
@@ -28,7 +31,6 @@ import io.chainlog.protocol.TopicNames;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,7 +38,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -52,10 +54,19 @@ final class ArchiveRestoreCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private record Source(ObjectStore store, TopicDescriptor topic) {}
+  /**
+   * The plan for one log.
+   *
+   * @param archive null if it has no history
+   * @param lastTimeMs that of the last restored entry, or 0
+   */
+  private record PlannedLog(
+      @Nullable ArchivedLog archive, RestoredTopic.RestoredLog log, long lastTimeMs) {}
 
-  /** {@code lastTimeMs} is that of the last restored entry, or 0. */
-  private record PlannedLog(RestoredTopic.RestoredLog log, long lastTimeMs) {}
+  /**
+   * {@code endHash} precedes the plans of the logs, so it changes with any object that they miss.
+   */
+  private record PlannedTopic(RestoreSource source, long endHash, List<PlannedLog> logs) {}
 
   /** A checkpoint or group offset after entries that were not restored. */
   record Position(String name, String topic, int log, long offset, long endOffset) {}
@@ -74,6 +85,17 @@ final class ArchiveRestoreCommand {
       split = ",",
       description = "Only these topics, and the checkpoints. Default: all.")
   Set<String> topicNames = new HashSet<>();
+
+  @Option(
+      names = "--topic-id",
+      paramLabel = "ID",
+      split = ",",
+      description =
+          "Selects among the topics that have had one name. Default: the last before --until.")
+  Set<Long> topicIds = new HashSet<>();
+
+  @Option(names = "--without-checkpoints", description = "Restores no checkpoint or group offset.")
+  boolean omitsCheckpoints;
 
   @Option(
       names = "--history",
@@ -100,39 +122,33 @@ final class ArchiveRestoreCommand {
   @Mixin ChangeOptions change = new ChangeOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
+  private final Executor executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+  private final List<String> effects = new ArrayList<>();
+
   void restoreCluster(List<String> urls, ConnectionOptions connection) throws InterruptedException {
-    var topics = new ArrayList<RestoredTopic>();
-    var effects = new ArrayList<String>();
-    Executor executor = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
-    for (Source source : findSources(urls)) {
-      TopicDescriptor topic = source.topic();
-      // In the order of the names, a snapshot topic follows its compacted topic.
-      RestoredTopic compacted =
-          topics.stream()
-              .filter(
-                  other ->
-                      TopicNames.formatSnapshotTopic(other.topic().name()).equals(topic.name()))
-              .findFirst()
-              .orElse(null);
-      // An earlier topic of that name has left these snapshots.
-      if (compacted != null && !compacted.topic().config().isCompacted()) {
-        continue;
+    List<ObjectStore> stores = urls.stream().map(ObjectStores::openStore).toList();
+    var plans = new ArrayList<PlannedTopic>();
+    for (String name : listNames(stores)) {
+      PlannedTopic plan = planTopic(selectSource(stores, name), null);
+      plans.add(plan);
+      TopicDescriptor topic = plan.source().topic();
+      // One set-archive changes both topics. The controllers refuse a topic without its pair.
+      if (topic.config().isCompacted()) {
+        RestoreSource.listSources(stores, TopicNames.formatSnapshotTopic(name)).stream()
+            .filter(source -> source.topic().archive().timeMs() == topic.archive().timeMs())
+            .filter(source -> source.topic().logIds().size() == topic.logIds().size())
+            .findFirst()
+            .ifPresent(source -> plans.add(planTopic(source, plan)));
       }
-      var logs = new ArrayList<PlannedLog>();
-      new OrderedPrefetcher<>(
-              IntStream.range(0, topic.logIds().size())
-                  .<Supplier<PlannedLog>>mapToObj(index -> () -> planLog(source, index, compacted))
-                  .iterator(),
-              executor,
-              THREAD_COUNT)
-          .forEachRemaining(logs::add);
-      topics.add(
-          new RestoredTopic(
-              source.store().getUrl(),
-              applyOverrides(topic),
-              logs.stream().map(PlannedLog::log).toList()));
-      effects.addAll(describeTopic(topic, logs));
     }
+    for (long topicId : topicIds) {
+      if (plans.stream().noneMatch(plan -> plan.source().topic().topicId() == topicId)) {
+        throw new CommandException("--topic-id %d selects no restored topic".formatted(topicId));
+      }
+    }
+    long lastTimeMs = findLastTimeMs(plans);
+    List<RestoredTopic> topics = plans.stream().map(plan -> createTopic(plan, lastTimeMs)).toList();
     connection.sendChange(
         new AdminRequest.RestoreArchive(topics, change.isPreview()), effects, output);
     if (!change.isPreview()) {
@@ -141,58 +157,130 @@ final class ArchiveRestoreCommand {
     }
   }
 
-  /** A topic that has moved between the archives comes from its last one. */
-  private Collection<Source> findSources(List<String> urls) {
-    var sources = new TreeMap<String, Source>();
-    for (String url : urls) {
-      ObjectStore store = ObjectStores.openStore(url);
-      List<String> names = StoredTopic.listNames(store);
-      if (names.isEmpty()) {
-        throw new CommandException("the archive at %s has no topic".formatted(url));
+  private long getUntilMs() {
+    return endTime == null ? Long.MAX_VALUE : Math.max(1, endTime.toEpochMilli());
+  }
+
+  /** Returns the names of the selected topics, without those of snapshots. */
+  private Set<String> listNames(List<ObjectStore> stores) {
+    var names = new TreeSet<String>();
+    for (ObjectStore store : stores) {
+      List<String> storedNames = StoredTopic.listNames(store);
+      if (storedNames.isEmpty()) {
+        throw new CommandException("the archive at %s has no topic".formatted(store.getUrl()));
       }
-      for (String name : names) {
-        if (topicNames.isEmpty()
-            || topicNames.contains(TopicNames.removeSnapshotSuffix(name))
-            || name.equals(TopicNames.CHECKPOINTS)) {
-          sources.merge(
-              name,
-              new Source(store, RestorePlanner.readNewestTopic(store, name)),
-              (first, second) ->
-                  second.topic().archive().timeMs() > first.topic().archive().timeMs()
-                      ? second
-                      : first);
-        }
-      }
+      storedNames.stream()
+          .filter(name -> !TopicNames.isSnapshotTopic(name))
+          .filter(
+              name ->
+                  name.equals(TopicNames.CHECKPOINTS)
+                      ? !omitsCheckpoints
+                      : topicNames.isEmpty() || topicNames.contains(name))
+          .forEach(names::add);
     }
     for (String name : topicNames) {
-      if (!sources.containsKey(name)) {
+      if (!names.contains(name)) {
         throw new CommandException("the archive has no topic '%s'".formatted(name));
       }
     }
-    return sources.values();
+    return names;
   }
 
-  private PlannedLog planLog(Source source, int index, @Nullable RestoredTopic compacted) {
-    TopicDescriptor topic = source.topic();
-    var location = new LogLocation(topic.name(), topic.topicId(), index);
-    if (!HistorySelector.hasHistory(source.store(), location)) {
-      return new PlannedLog(new RestoredTopic.RestoredLog(0, 0, 0, LogPosition.ZERO, 0), 0);
+  private RestoreSource selectSource(List<ObjectStore> stores, String name) {
+    List<RestoreSource> sources = RestoreSource.listSources(stores, name);
+    if (sources.isEmpty()) {
+      throw new CommandException("the archive has no settings of topic '%s'".formatted(name));
     }
-    ArchivedLog archive = selectHistory(source.store(), location);
-    RestoredTopic.RestoredLog log;
+    List<RestoreSource> chosen =
+        sources.stream().filter(source -> topicIds.contains(source.topic().topicId())).toList();
+    RestoreSource selected =
+        RestoreSource.selectSource(chosen.isEmpty() ? sources : chosen, getUntilMs());
+    List<Long> ids = sources.stream().map(source -> source.topic().topicId()).distinct().toList();
+    if (ids.size() > 1) {
+      effects.add(
+          "The name %s has had the topic ids %s, the latest first. This restores %d; see --topic-id."
+              .formatted(name, ids, selected.topic().topicId()));
+    }
+    return selected;
+  }
+
+  /** {@code compacted} is null unless {@code source} has its snapshots. */
+  private PlannedTopic planTopic(RestoreSource source, @Nullable PlannedTopic compacted) {
+    long endHash = ArchiveGrowth.hashEnds(source.store(), source.topic());
+    var logs = new ArrayList<PlannedLog>();
+    new OrderedPrefetcher<>(
+            IntStream.range(0, source.topic().logIds().size())
+                .<Supplier<PlannedLog>>mapToObj(index -> () -> planLog(source, index, compacted))
+                .iterator(),
+            executor,
+            THREAD_COUNT)
+        .forEachRemaining(logs::add);
+    effects.addAll(describeTopic(source.topic(), logs));
+    return new PlannedTopic(source, endHash, logs);
+  }
+
+  private PlannedLog planLog(RestoreSource source, int index, @Nullable PlannedTopic compacted) {
+    LogLocation location = source.locateLog(index);
+    ArchivedLog archive =
+        HistorySelector.hasHistory(source.store(), location)
+            ? selectHistory(source.store(), location)
+            : null;
+    boolean isOfCheckpoints = location.topic().equals(TopicNames.CHECKPOINTS);
+    String omission =
+        isOfCheckpoints ? "pass --without-checkpoints" : "omit the topic with --topic";
+    RestoredTopic.RestoredLog log = RestorePlanner.ABSENT_LOG;
     try {
-      log =
-          compacted != null && index < compacted.logs().size()
-              ? RestorePlanner.planSnapshotLog(archive, compacted.logs().get(index))
-              : RestorePlanner.planLog(
-                  archive, endTime == null ? Long.MAX_VALUE : Math.max(1, endTime.toEpochMilli()));
+      if (compacted != null) {
+        log = planSnapshotLog(archive, compacted, index);
+      } else if (archive != null) {
+        log = RestorePlanner.planLog(archive, getUntilMs());
+        if (isOfCheckpoints) {
+          RestorePlanner.checkCheckpoints(archive, log, source.topic().getFirstOffset());
+        }
+      }
     } catch (ArchiveIntegrityException e) {
       throw new CommandException(
           e.getMessage() + "; repair it, or give up its entries with an earlier --until");
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(
+          e.getMessage() + (endTime == null ? "; " : "; choose a later --until, or ") + omission);
     }
     long lastOffset = log.end().offset() - 1;
     return new PlannedLog(
-        log, lastOffset < 0 ? 0 : RestorePlanner.readEntry(archive, lastOffset).getTimestampMs());
+        archive,
+        log,
+        archive == null || lastOffset < 0
+            ? 0
+            : RestorePlanner.readEntry(archive, lastOffset).getTimestampMs());
+  }
+
+  private RestoredTopic.RestoredLog planSnapshotLog(
+      @Nullable ArchivedLog snapshots, PlannedTopic compacted, int index) {
+    PlannedLog plan = compacted.logs().get(index);
+    return plan.archive() == null
+        ? RestorePlanner.ABSENT_LOG
+        : new SnapshotRestorePlanner(
+                plan.archive(), plan.log(), compacted.source().topic().getFirstOffset())
+            .planLog(snapshots, getUntilMs());
+  }
+
+  /** Returns the last time at which the restored state is known to have been current. */
+  private long findLastTimeMs(List<PlannedTopic> plans) {
+    long timeMs = 0;
+    for (PlannedTopic plan : plans) {
+      timeMs = Math.max(timeMs, plan.source().topic().archive().timeMs());
+      timeMs = plan.logs().stream().mapToLong(PlannedLog::lastTimeMs).reduce(timeMs, Math::max);
+    }
+    return Math.min(timeMs, getUntilMs());
+  }
+
+  private RestoredTopic createTopic(PlannedTopic plan, long lastTimeMs) {
+    String url = plan.source().store().getUrl();
+    var archive = new ArchiveSettings(url, plan.endHash(), lastTimeMs, List.of(), List.of(), false);
+    return new RestoredTopic(
+        url,
+        applyOverrides(plan.source().readSettings(getUntilMs())).withArchive(archive),
+        plan.logs().stream().map(PlannedLog::log).toList());
   }
 
   private ArchivedLog selectHistory(ObjectStore store, LogLocation location) {
