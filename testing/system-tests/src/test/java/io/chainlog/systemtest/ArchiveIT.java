@@ -98,6 +98,26 @@ final class ArchiveIT {
   }
 
   @Test
+  void expiresTheOtherTopicsIfOneFails() throws IOException {
+    Cli cli = Cli.createCli(directory);
+    cli.runCommand("cluster start --dir cluster --nodes 1 --controllers 1 --logs 1 --archive")
+        .assertSuccess();
+    cli.runCommand("topic create audit --logs 1 --chain-length 1 --min-chain-length 1")
+        .assertSuccess();
+    Path store = Files.createFile(directory.resolve("not-a-directory"));
+    cli.runCommand("topic set-archive audit %s --yes".formatted(store)).assertSuccess();
+
+    createWait("the expiry of the later topic")
+        .untilAsserted(
+            () ->
+                assertThat(
+                        cli.runCommand("archive expire --before 1d --yes")
+                            .assertFailure("topic audit has not expired")
+                            .output())
+                    .contains("entries of topic default are deleted"));
+  }
+
+  @Test
   @EnabledIfEnvironmentVariable(named = MinioServer.VARIABLE, matches = ".+")
   void archivesASecuredClusterToS3DuringFaults() throws Exception {
     String url = "s3://" + MinioServer.BUCKET + "/production";
