@@ -14,6 +14,7 @@ import io.chainlog.launcher.LocalProcess;
 import io.chainlog.launcher.Ports;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
+import io.chainlog.systemtest.support.CommandResult;
 import io.chainlog.systemtest.support.VerifiedLoad;
 import io.chainlog.testkit.MinioServer;
 import java.io.IOException;
@@ -109,12 +110,12 @@ final class ArchiveIT {
 
     createWait("the expiry of the later topic")
         .untilAsserted(
-            () ->
-                assertThat(
-                        cli.runCommand("archive expire --before 1d --yes")
-                            .assertFailure("topic audit has not expired")
-                            .output())
-                    .contains("entries of topic default are deleted"));
+            () -> {
+              CommandResult result = cli.runCommand("archive expire --before 1d --yes");
+              assertThat(result.status()).isEqualTo(1);
+              assertThat(result.error())
+                  .contains("topic audit has not expired", "Deleted 0 objects of topic default");
+            });
   }
 
   @Test
