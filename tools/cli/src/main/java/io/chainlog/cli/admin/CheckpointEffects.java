@@ -10,6 +10,7 @@ import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +26,7 @@ final class CheckpointEffects {
 
   static List<String> describeTrim(ConnectionOptions connection, LogName log, long offset) {
     try {
-      if (isArchived(connection.fetchStatus(), log.topic())) {
+      if (isServedFromArchive(connection.fetchStatus(), log.topic())) {
         return List.of();
       }
     } catch (ChainlogException _) {
@@ -44,8 +45,11 @@ final class CheckpointEffects {
         "up to");
   }
 
-  private static boolean isArchived(ClusterStatus status, String topic) {
-    return status.archives().stream().anyMatch(archive -> archive.topic().name().equals(topic));
+  private static boolean isServedFromArchive(ClusterStatus status, String topic) {
+    return status.archives().stream()
+        .anyMatch(
+            archive ->
+                archive.topic().name().equals(topic) && ArchiveReference.isServed(archive.topic()));
   }
 
   /** A limit of 0 is no limit. The deleted bytes are estimated from the log's mean entry size. */
@@ -69,7 +73,7 @@ final class CheckpointEffects {
   private static List<String> estimateRetention(
       ConnectionOptions connection, String topic, long retentionBytes, long retentionMs) {
     ClusterStatus status = connection.fetchStatus();
-    if (isArchived(status, topic)) {
+    if (isServedFromArchive(status, topic)) {
       return List.of("The topic has an archive, so its readers lose nothing.");
     }
     ChainlogClient client = connection.connectClient();
