@@ -6,5 +6,5 @@
 - **Cause:** A refused token kept one of the 4,096 slots for unverified tokens for up to a second.
 - **Fix:** A new token takes the slot of the oldest refused one.
 - **Test:** `RemoteCredentialsTest.admitsANewTokenAfterAFloodOfRefusedOnes`.
-- **Rerun:** `invalid_tokens_lock_out_new_devices.py`; see the result below.
+- **Rerun:** `invalid_tokens_lock_out_new_devices.py` holds.
 - **Cost:** In such a flood, a refused caller may get `UNAVAILABLE` instead of its final refusal.

@@ -6,5 +6,5 @@
 - **Cause:** Printable text was always sent as JSON text, which can double it.
 - **Fix:** Text is used only where it is no longer than Base64.
 - **Test:** `test_passes_an_event_whose_escapes_would_exceed_a_request`.
-- **Rerun:** `outbox_stops_at_escaped_payload.py`; see the result below.
+- **Rerun:** `outbox_stops_at_escaped_payload.py` holds.
 - **Cost:** None. Such a line that 1.2.0 has already stored still blocks its outbox.

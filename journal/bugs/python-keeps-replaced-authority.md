@@ -6,5 +6,5 @@
 - **Cause:** `Cluster` read `ca_file` once.
 - **Fix:** It is read for each connection, as security.md says of clients.
 - **Test:** `test_reads_the_authorities_for_each_connection`.
-- **Rerun:** `python_client_keeps_replaced_authority.py`; see the result below.
+- **Rerun:** `python_client_keeps_replaced_authority.py` holds.
 - **Cost:** One file read for each connection.

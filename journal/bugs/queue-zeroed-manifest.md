@@ -6,5 +6,5 @@
 - **Cause:** A slot of zeros meant "free", and nothing recorded the length of the file.
 - **Fix:** Queue format 4: a free slot has a marker, and one slot holds the number of slots. That slot can have any index, so a manifest of format 3 converts in place. The identity changes only once the manifest is durable.
 - **Test:** `QueueDamageTest.reportsALostSegmentWhoseSlotIsZeroedOrCutOff`, and `opensAQueueOfRelease120WithoutDamage`.
-- **Rerun:** `queue_zeroed_slot.py`; see the result below.
+- **Rerun:** `queue_zeroed_slot.py` holds.
 - **Cost:** Release 1.2.0 cannot open a converted queue. Damage to the new slot is reported even if no segment is lost.

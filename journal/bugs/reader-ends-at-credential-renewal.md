@@ -6,5 +6,5 @@
 - **Cause:** The reader took the stream's last line for a final refusal.
 - **Fix:** It reconnects, and raises only if that request is refused.
 - **Test:** `test_reader_reconnects_when_the_credential_of_its_stream_expires`.
-- **Rerun:** `python_reader_ends_at_credential_renewal.py`; see the result below.
+- **Rerun:** `python_reader_ends_at_credential_renewal.py` holds.
 - **Cost:** None.

@@ -6,5 +6,5 @@
 - **Cause:** Netty's `IdleStateHandler` ignores the progress of a write for its first event.
 - **Fix:** `IdleTimeoutHandler` counts the events of consecutive intervals of 10 s.
 - **Test:** `IdleTimeoutHandlerTest`.
-- **Rerun:** `slow_link_reader_is_disconnected.py`; see the result below.
+- **Rerun:** `slow_link_reader_is_disconnected.py` holds.
 - **Cost:** An idle connection has a timer every 10 s instead of every 60 s.

@@ -6,5 +6,5 @@
 - **Cause:** Only a reload compared the file with the earlier list.
 - **Fix:** The loader refuses an empty file, at a start as at a reload.
 - **Test:** `CredentialTest.refusesToStartWithAnEmptyRevocationFile`.
-- **Rerun:** `confirm_listed_items.py empty-revocation-file`; see the result below.
+- **Rerun:** `confirm_listed_items.py empty-revocation-file` holds.
 - **Cost:** An empty placeholder file needs a `#` comment. The file is optional, so one that is deleted, or cut between two ids, still looks valid to a process that starts. The running process raises an alert for the deletion.

@@ -63,6 +63,7 @@ public final class KafkaViewCache {
         new ClusterView.Table(
             table.getTopics(),
             table::findChain,
+            table::listLosses,
             table::findNode,
             table.getGateways(),
             localReplicas,

@@ -3,6 +3,7 @@ package io.chainlog.kafka.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainlog.client.LogName;
+import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.ClusterVersion;
@@ -52,6 +53,7 @@ public final class ClusterView {
   private final boolean hasHadLog;
   private final Map<String, TopicDescriptor> topics = new TreeMap<>();
   private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
+  private final Map<Integer, List<Catalog.AcceptedLoss>> lossesByLogId = new HashMap<>();
   private final Map<String, String> clientAddresses = new HashMap<>();
 
   private final Map<String, Broker> brokersByNodeId = new LinkedHashMap<>();
@@ -86,6 +88,7 @@ public final class ClusterView {
   public record Table(
       List<TopicDescriptor> topics,
       IntFunction<@Nullable ChainConfiguration> chainFinder,
+      IntFunction<List<Catalog.AcceptedLoss>> lossFinder,
       Function<String, @Nullable NodeDescriptor> nodeFinder,
       List<GatewayDescriptor> gateways,
       LocalReplicas localReplicas,
@@ -97,6 +100,7 @@ public final class ClusterView {
       return new Table(
           topics,
           chainFinder,
+          lossFinder,
           nodeFinder,
           gateways.stream().filter(gateway -> !gateway.gatewayId().equals(gatewayId)).toList(),
           localReplicas,
@@ -126,6 +130,7 @@ public final class ClusterView {
         ChainConfiguration chain = table.chainFinder().apply(logId);
         if (chain != null) {
           chains.put(logId, chain);
+          lossesByLogId.put(logId, table.lossFinder().apply(logId));
           chain.members().forEach(member -> nodeIds.add(member.identity().nodeId()));
         }
       }
@@ -315,6 +320,18 @@ public final class ClusterView {
             || ArchiveReference.isServed(topic)
         ? 0
         : chain.trimOffset();
+  }
+
+  /**
+   * Returns the lowest offset at which the log has resumed after {@code chainEpoch} without its
+   * end, or {@link Long#MAX_VALUE}.
+   */
+  public long findLostEndOffset(int logId, long chainEpoch) {
+    return lossesByLogId.getOrDefault(logId, List.of()).stream()
+        .filter(loss -> loss.epoch() > chainEpoch && loss.ranges().isEmpty())
+        .filter(loss -> loss.gapEndOffset() > loss.resumePosition().offset())
+        .mapToLong(loss -> loss.resumePosition().offset())
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** Returns {@link LeaderEpochs#NO_EPOCH} for an unknown log. */

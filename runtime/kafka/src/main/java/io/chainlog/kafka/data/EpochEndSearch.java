@@ -4,7 +4,6 @@ import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
-import io.chainlog.client.LogRange;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LostRangeMessage;
 import java.util.Optional;
@@ -16,25 +15,10 @@ import java.util.concurrent.CompletableFuture;
  */
 record EpochEndSearch(ChainlogClient client, String address, LogName log, long chainEpoch) {
   /**
-   * Returns the offset of the first readable entry of a later epoch, or else the end of the log. It
-   * reads the archive, below {@code trimOffset}, only if no later entry has that epoch or an
-   * earlier one.
+   * Returns the offset of the first readable entry of a later epoch in {@code [fromOffset,
+   * toOffset)}, or else {@code defaultOffset}.
    */
-  CompletableFuture<Long> findEndOffset(LogRange range, long trimOffset) {
-    long storedOffset = Math.clamp(trimOffset, range.getCompactedOffset(), range.latestOffset());
-    return readFirstEntry(storedOffset, range.latestOffset())
-        .thenCompose(
-            entry ->
-                searchRange(
-                    entry.isPresent() && entry.get().getEpoch() <= chainEpoch
-                        ? storedOffset
-                        : range.getCompactedOffset(),
-                    range.latestOffset(),
-                    range.latestOffset()));
-  }
-
-  /** Returns {@code defaultOffset} if {@code [fromOffset, toOffset)} has no such entry. */
-  private CompletableFuture<Long> searchRange(long fromOffset, long toOffset, long defaultOffset) {
+  CompletableFuture<Long> searchRange(long fromOffset, long toOffset, long defaultOffset) {
     if (fromOffset >= toOffset) {
       return CompletableFuture.completedFuture(defaultOffset);
     }

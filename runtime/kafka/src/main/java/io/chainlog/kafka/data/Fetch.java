@@ -131,11 +131,11 @@ public final class Fetch {
   }
 
   private int addEntries(
-      List<PartitionFetch> group, List<List<LogEntry>> results, int previousBytes) {
+      List<PartitionFetch> group, List<RetainedReads.Read> results, int previousBytes) {
     int recordBytes = previousBytes;
     for (int index = 0; index < group.size(); index++) {
       PartitionFetch partition = group.get(index);
-      List<LogEntry> entries = results.get(index);
+      List<LogEntry> entries = results.get(index).entries();
       // Only the first record of a response may exceed its limit.
       if (recordBytes >= maxBytes
           || (recordBytes > 0
@@ -144,7 +144,9 @@ public final class Fetch {
         recordBytes = Math.max(recordBytes, maxBytes);
       } else {
         partition.addEntries(
-            entries, maxBytes - recordBytes, exchange.getClientId().contains(REQUEST_IDS_MARKER));
+            results.get(index),
+            maxBytes - recordBytes,
+            exchange.getClientId().contains(REQUEST_IDS_MARKER));
         recordBytes += partition.getRecordBytes();
       }
       partition.readAhead(entries);
@@ -163,6 +165,7 @@ public final class Fetch {
                 partition ->
                     partition.hasFailed()
                         || partition.isRedirected()
+                        || partition.hasArchiveResult()
                         || partition.hasUnreadEntries())) {
       return createResponse();
     }
@@ -200,7 +203,7 @@ public final class Fetch {
           .computeIfAbsent(
               partition.getTopic(), name -> new FetchableTopicResponse().setTopic(name))
           .partitions()
-          .add(partition.getResponse(latestView));
+          .add(partition.getResponse(latestView, exchange.getVersion()));
     }
     return new FetchResponseData().setResponses(List.copyOf(topics.values()));
   }

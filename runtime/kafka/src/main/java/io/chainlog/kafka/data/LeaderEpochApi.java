@@ -133,7 +133,12 @@ public final class LeaderEpochApi {
                           if (history.getLastEpoch() != chain.epoch()) {
                             throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
                           }
-                          return computeEndOffset(history, chainEpoch, range);
+                          return limitEndOffset(
+                              view,
+                              chain,
+                              chainEpoch,
+                              range,
+                              findTermEnd(history, chainEpoch, range));
                         }));
   }
 
@@ -152,15 +157,37 @@ public final class LeaderEpochApi {
         .thenCompose(
             range ->
                 new EpochEndSearch(cluster.getClient(), address, log, chainEpoch)
-                    .findEndOffset(range, chain.trimOffset()));
+                    .searchRange(
+                        getStoredOffset(chain, range), range.latestOffset(), range.latestOffset())
+                    .thenApply(offset -> limitEndOffset(view, chain, chainEpoch, range, offset)));
+  }
+
+  /**
+   * The epochs of trimmed offsets are inexact after a restore or a rebuild, and entries do not show
+   * the gap between them. So only a recorded lost end can move a consumer back to such an offset.
+   */
+  private static long limitEndOffset(
+      ClusterView view, ChainConfiguration chain, long chainEpoch, LogRange range, long offset) {
+    if (chainEpoch < 1) {
+      return range.startOffset();
+    }
+    return Math.max(
+        range.startOffset(),
+        Math.min(
+            Math.max(offset, getStoredOffset(chain, range)),
+            view.findLostEndOffset(chain.logId(), chainEpoch)));
+  }
+
+  private static long getStoredOffset(ChainConfiguration chain, LogRange range) {
+    return Math.clamp(chain.trimOffset(), range.getCompactedOffset(), range.latestOffset());
   }
 
   /** A head only appends, so a position is valid up to the end of the term of its epoch. */
-  private static long computeEndOffset(EpochHistory history, long chainEpoch, LogRange range) {
+  private static long findTermEnd(EpochHistory history, long chainEpoch, LogRange range) {
     EpochHistory.Term term =
         history.findTerm(
             new LogPosition(Math.max(0, chainEpoch), Long.MAX_VALUE),
             new LogPosition(history.getLastEpoch(), range.latestOffset()));
-    return Math.max(term.end().offset(), range.startOffset());
+    return term.end().offset();
   }
 }

@@ -9,7 +9,10 @@ import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.transport.security.Permissions;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -24,7 +27,15 @@ public final class ListOffsetsApi {
   private static final long LATEST = -1;
   private static final long EARLIEST = -2;
 
+  /** More than a request has partitions. */
+  private static final int MAX_SCAN_COUNT = 16_384;
+
+  private record ScanKey(long topicId, int logId, long timestampMs) {}
+
   private final ClusterAccess cluster;
+
+  /** The progress of each unfinished {@link TimeSearch}, oldest first. Confined to the loop. */
+  private final SequencedMap<ScanKey, AtomicLong> scannedOffsets = new LinkedHashMap<>();
 
   public ListOffsetsApi(ClusterAccess cluster) {
     this.cluster = cluster;
@@ -76,8 +87,20 @@ public final class ListOffsetsApi {
     if (timestampMs < 0) {
       throw Errors.UNSUPPORTED_VERSION.exception();
     }
-    return new TimeSearch(cluster.getClient(), log, timestampMs)
-        .findFirstRecord(exchange.getView().storesProducerTimestamps(), deletedEndOffset);
+    var key = new ScanKey(topic.topicId(), topic.logIds().get(log.index()), timestampMs);
+    AtomicLong scannedOffset = scannedOffsets.computeIfAbsent(key, _ -> new AtomicLong());
+    if (scannedOffsets.size() > MAX_SCAN_COUNT) {
+      scannedOffsets.pollFirstEntry();
+    }
+    return new TimeSearch(
+            cluster.getClient(), log, timestampMs, scannedOffset, exchange.getChannel()::isActive)
+        .findFirstRecord(exchange.getView().storesProducerTimestamps(), deletedEndOffset)
+        .thenApplyAsync(
+            response -> {
+              scannedOffsets.remove(key);
+              return response;
+            },
+            cluster.loop());
   }
 
   /**

@@ -15,6 +15,7 @@ import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.kafka.cluster.Broker;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.cluster.LeaderEpochs;
+import io.chainlog.kafka.data.RetainedReads.Read;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.CompactedOffsetMessage;
@@ -38,6 +39,9 @@ import org.slf4j.LoggerFactory;
 final class PartitionFetch {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionFetch.class);
 
+  /** kafka-go, which sends at most version 10, returns to offset 1 after an empty batch. */
+  private static final int FIRST_VERSION_WITH_EMPTY_BATCHES = 11;
+
   private final ChainlogClient client;
   private final RetainedReads retainedReads;
   private final LogName log;
@@ -54,7 +58,10 @@ final class PartitionFetch {
   private long trimOffset;
 
   /** The read at an offset below {@code trimOffset}. */
-  private @Nullable CompletableFuture<List<LogEntry>> archiveRead;
+  private @Nullable CompletableFuture<Read> archiveRead;
+
+  /** Whether the response has the result of an {@code archiveRead}. */
+  private boolean hasArchiveResult;
 
   /** The end of the entries that {@link #watchLog} has seen. */
   private volatile long deliveredEndOffset;
@@ -80,7 +87,7 @@ final class PartitionFetch {
   }
 
   /** The log may have had another history by the time of the read, which {@code view} follows. */
-  PartitionData getResponse(ClusterView view) {
+  PartitionData getResponse(ClusterView view, int fetchVersion) {
     try {
       if (!hasFailed() || response.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
         view.checkLeaderEpoch(log, request.currentLeaderEpoch());
@@ -91,7 +98,10 @@ final class PartitionFetch {
     if (hasFailed()) {
       response.setPreferredReadReplica(-1);
     }
-    if (!hasFailed() && getRecordBytes() == 0 && nextOffset > request.fetchOffset()) {
+    if (!hasFailed()
+        && getRecordBytes() == 0
+        && nextOffset > request.fetchOffset()
+        && fetchVersion >= FIRST_VERSION_WITH_EMPTY_BATCHES) {
       // Otherwise an idle consumer would stay before the gap, and lag tools would count it.
       response.setRecords(
           RecordEncoder.encodeEmptyBatch(
@@ -115,6 +125,11 @@ final class PartitionFetch {
         && !isRedirected()
         && nextOffset < response.highWatermark()
         && (nextOffset >= trimOffset || (archiveRead != null && archiveRead.isDone()));
+  }
+
+  /** Such entries are not read again for a larger response, because that read may be too late. */
+  boolean hasArchiveResult() {
+    return hasArchiveResult;
   }
 
   /** Runs on the gateway's loop. */
@@ -196,28 +211,33 @@ final class PartitionFetch {
     return topic;
   }
 
-  /** Returns the entries that {@link #addEntries} takes, or none after a failure. */
-  CompletableFuture<List<LogEntry>> readEntries() {
+  /** Returns what {@link #addEntries} takes, which has no entries after a failure. */
+  CompletableFuture<Read> readEntries() {
     return (archiveRead != null ? archiveRead : takeReadAhead())
-        .exceptionallyCompose(failure -> recordFailure(failure).thenApply(_ -> List.of()));
+        .exceptionallyCompose(
+            failure -> recordFailure(failure).thenApply(_ -> new Read(nextOffset, List.of())));
   }
 
-  private CompletableFuture<List<LogEntry>> takeReadAhead() {
-    CompletableFuture<List<LogEntry>> read = retainedReads.takeRead(getPosition());
+  private CompletableFuture<Read> takeReadAhead() {
+    CompletableFuture<Read> read = retainedReads.takeRead(getPosition());
     if (read == null || read.isCompletedExceptionally()) {
       return sendRead();
     }
     // Another consumer's read may have started after this fetch's query of the range.
     long endOffset = response.highWatermark();
     return read.thenApply(
-        entries ->
-            entries.isEmpty() || entries.getLast().getOffset() < endOffset
-                ? entries
-                : entries.stream().takeWhile(entry -> entry.getOffset() < endOffset).toList());
+        result ->
+            new Read(
+                Math.min(result.fromOffset(), endOffset),
+                result.entries().isEmpty() || result.entries().getLast().getOffset() < endOffset
+                    ? result.entries()
+                    : result.entries().stream()
+                        .takeWhile(entry -> entry.getOffset() < endOffset)
+                        .toList()));
   }
 
   private RetainedReads.Position getPosition() {
-    return new RetainedReads.Position(logId, epoch, nextOffset);
+    return new RetainedReads.Position(logId, epoch, compactedOffset, nextOffset);
   }
 
   /** Assumes entries of 1 KiB. */
@@ -235,21 +255,27 @@ final class PartitionFetch {
     }
     List<LogEntry> unused =
         entries.stream().dropWhile(entry -> entry.getOffset() < nextOffset).toList();
+    var rest = new Read(nextOffset, unused);
     retainedReads.readAhead(
         getPosition(),
         2 * unused.size() > entries.size()
-            ? () -> CompletableFuture.completedFuture(unused)
+            ? () -> CompletableFuture.completedFuture(rest)
             : this::sendRead);
   }
 
-  private CompletableFuture<List<LogEntry>> sendRead() {
+  private CompletableFuture<Read> sendRead() {
     // A read ahead can fail after this fetch has moved on.
-    return sendRead(nextOffset, response.highWatermark(), compactedOffset);
+    return sendRead(nextOffset, response.highWatermark());
   }
 
-  /** Passes the lost ends below {@code snapshotEndOffset}, which a log's range does not list. */
-  private CompletableFuture<List<LogEntry>> sendRead(
-      long offset, long endOffset, long snapshotEndOffset) {
+  /**
+   * Passes the lost ends up to {@code endOffset}. The log's range lists none that a snapshot has,
+   * and a read of compacted offsets can run into one.
+   */
+  private CompletableFuture<Read> sendRead(long offset, long endOffset) {
+    if (offset == endOffset) {
+      return CompletableFuture.completedFuture(new Read(offset, List.of()));
+    }
     int entryCount = (int) Math.min(Integer.MAX_VALUE, endOffset - offset);
     CompletableFuture<ReadResult> read =
         localAddress == null
@@ -261,23 +287,25 @@ final class PartitionFetch {
                         CompactedOffsetMessage.findMessage(failure) == null
                             ? CompletableFuture.failedFuture(failure)
                             : client.read(log, offset, entryCount));
-    return read.thenApply(ReadResult::entries)
+    return read.thenApply(result -> new Read(offset, result.entries()))
         .exceptionallyCompose(
             failure -> {
               String message = String.valueOf(failure.getMessage());
               return LostEndMessage.isLostEnd(message)
-                      && LostRangeMessage.parseNextOffset(message) <= snapshotEndOffset
-                  ? sendRead(
-                      LostRangeMessage.parseNextOffset(message), endOffset, snapshotEndOffset)
+                      && LostRangeMessage.parseNextOffset(message) <= endOffset
+                  ? sendRead(LostRangeMessage.parseNextOffset(message), endOffset)
                   : CompletableFuture.failedFuture(failure);
             });
   }
 
-  void addEntries(List<LogEntry> entries, int maxBytes, boolean addsRequestIds) {
+  void addEntries(Read read, int maxBytes, boolean addsRequestIds) {
     if (archiveRead != null) {
       var _ = retainedReads.takeRead(getPosition());
       archiveRead = null;
+      hasArchiveResult = true;
     }
+    List<LogEntry> entries = read.entries();
+    nextOffset = read.fromOffset();
     int leaderEpoch = LeaderEpochs.normalizeEpoch(request.currentLeaderEpoch());
     if (leaderEpoch != LeaderEpochs.NO_EPOCH
         && !entries.isEmpty()

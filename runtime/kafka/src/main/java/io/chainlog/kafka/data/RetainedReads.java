@@ -20,12 +20,18 @@ public final class RetainedReads {
   /** A result waits this long for its consumer's next fetch. */
   private static final int RETENTION_MS = 5000;
 
-  /** An accepted loss starts a new {@code epoch}, in which earlier results may be wrong. */
-  record Position(int logId, long epoch, long offset) {}
+  /**
+   * An accepted loss starts a new {@code epoch}, in which earlier results may be wrong. A higher
+   * {@code compactedOffset} starts the retention of tombstones whose values they may have.
+   */
+  record Position(int logId, long epoch, long compactedOffset, long offset) {}
+
+  /** The read has skipped the lost ends from its position to {@code fromOffset}. */
+  record Read(long fromOffset, List<LogEntry> entries) {}
 
   private final ClusterAccess cluster;
   private final long maxReadCount;
-  private final Map<Position, CompletableFuture<List<LogEntry>>> reads = new HashMap<>();
+  private final Map<Position, CompletableFuture<Read>> reads = new HashMap<>();
 
   /** The reads and their results hold at most {@code maxBytes}. */
   public RetainedReads(ClusterAccess cluster, long maxBytes) {
@@ -36,10 +42,10 @@ public final class RetainedReads {
   /**
    * Returns the read at {@code position}, which it starts if necessary, or null if too many exist.
    */
-  @Nullable CompletableFuture<List<LogEntry>> startRead(
-      Position position, Supplier<CompletableFuture<List<LogEntry>>> reader) {
+  @Nullable CompletableFuture<Read> startRead(
+      Position position, Supplier<CompletableFuture<Read>> reader) {
     if (!reads.containsKey(position) && reads.size() < maxReadCount) {
-      CompletableFuture<List<LogEntry>> read = Results.callAsync(reader);
+      CompletableFuture<Read> read = Results.callAsync(reader);
       reads.put(position, read);
       // The timer must not keep a result that was taken.
       var reference = new WeakReference<>(read);
@@ -56,14 +62,14 @@ public final class RetainedReads {
   }
 
   /** Starts a read that no fetch needs yet. It leaves half of the memory to those that one does. */
-  void readAhead(Position position, Supplier<CompletableFuture<List<LogEntry>>> reader) {
+  void readAhead(Position position, Supplier<CompletableFuture<Read>> reader) {
     if (reads.size() < maxReadCount / 2) {
       var _ = startRead(position, reader);
     }
   }
 
   /** Removes and returns the read at {@code position}. */
-  @Nullable CompletableFuture<List<LogEntry>> takeRead(Position position) {
+  @Nullable CompletableFuture<Read> takeRead(Position position) {
     return reads.remove(position);
   }
 }

@@ -1,0 +1,309 @@
+package io.chainlog.systemtest;
+
+import static io.chainlog.systemtest.support.Clusters.TIMEOUT;
+import static io.chainlog.systemtest.support.Clusters.createWait;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.client.ChainlogClient;
+import io.chainlog.client.ChainlogException;
+import io.chainlog.client.Destination;
+import io.chainlog.client.LogName;
+import io.chainlog.client.NewEntry;
+import io.chainlog.launcher.LocalCluster;
+import io.chainlog.launcher.LocalProcess;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.systemtest.support.Cli;
+import io.chainlog.systemtest.support.Clusters;
+import io.chainlog.systemtest.support.KafkaSocket;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What Kafka's consumers read after a backfill, a compaction and a restore. */
+final class KafkaReadIT {
+  private static final LogName LOG = new LogName("parcels", 0);
+  private static final String COMPACTION =
+      " --config cleanup.policy=compact --config min.compaction.lag.ms=0 --config max.compaction.lag.ms=0";
+  private static final int FETCH_VERSION = 11;
+
+  @TempDir Path directory;
+  private LocalCluster cluster;
+  private ChainlogClient client;
+  private Cli cli;
+
+  @AfterEach
+  void killCluster() {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void findsEachTimeOfABackfill() {
+    startCluster("production", 0);
+    createTopic("");
+    IntStream.range(0, 400)
+        .mapToObj(
+            index ->
+                client.append(NewEntry.of(LOG, new byte[100_000]).withProducerTimestampMs(index)))
+        .toList()
+        .forEach(result -> result.join().getOffsetOrThrow());
+
+    var partition = new TopicPartition(LOG.topic(), 0);
+    try (var consumer =
+        new KafkaConsumer<>(
+            Map.of("bootstrap.servers", cluster.getKafkaBootstrap()),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      assertThat(consumer.offsetsForTimes(Map.of(partition, 390L), TIMEOUT).get(partition).offset())
+          .isEqualTo(390);
+      assertThat(consumer.offsetsForTimes(Map.of(partition, 400L), TIMEOUT).get(partition))
+          .isNull();
+    }
+  }
+
+  /** The consumer's small fetches keep the rest of its first read at the node. */
+  @Test
+  void servesNoValueThatACompactionHasRemoved() throws Exception {
+    startCluster("production", 0);
+    createTopic(COMPACTION);
+    int keyCount = 5000;
+    IntStream.range(0, keyCount)
+        .mapToObj(index -> appendValue("key-" + index))
+        .toList()
+        .forEach(CompletableFuture::join);
+    waitUntilCompacted(keyCount - 1);
+
+    try (var socket = openSocket()) {
+      var position = new AtomicLong(listOffsets(fetchRecords(socket, 0, 1, 1)).getLast() + 1);
+      long removedOffset = keyCount - 100L;
+      client
+          .append(NewEntry.ofTombstone(LOG.topic(), ("key-" + removedOffset).getBytes(UTF_8)))
+          .join();
+      appendValue("last").join();
+      createWait("the removal of the value")
+          .until(
+              () -> {
+                position.set(listOffsets(fetchRecords(socket, position.get(), 1, 1)).getLast() + 1);
+                return client.getOffsetRange(LOG).join().getCompactedOffset() > keyCount;
+              });
+
+      assertThat(listOffsets(fetchRecords(socket, position.get(), 1, 1 << 20)))
+          .contains(removedOffset - 1)
+          .doesNotContain(removedOffset);
+    }
+  }
+
+  @Test
+  void keepsPositionsOfEarlierEpochsAndReportsTheLostEndAfterARestore() throws Exception {
+    String url = directory.resolve("archive").toUri().toString();
+    startCluster("production", 0);
+    createTopic("");
+    appendEntries(10);
+    int firstEpoch = fetchLastEpoch();
+    LocalProcess node = cluster.getNodes().getFirst();
+    node.killProcess();
+    node.startProcess();
+    Clusters.resumeSoleMembers(cluster);
+    appendEntries(10);
+    int lastEpoch = fetchLastEpoch();
+    archiveLog(url);
+
+    for (int gatewayCount = 0; gatewayCount < 2; gatewayCount++) {
+      killCluster();
+      startCluster("restored-" + gatewayCount, gatewayCount);
+      cli.runCommand("archive restore %s --yes".formatted(url)).assertSuccess();
+      long gapEndOffset = client.getLatestOffset(LOG).join();
+
+      try (var socket = openSocket()) {
+        assertThat(fetchEndOffset(socket, firstEpoch)).isBetween(10L, 20L);
+        assertThat(fetchEndOffset(socket, lastEpoch)).isEqualTo(20);
+        assertThat(fetchRecords(socket, 20, 0, 1).lastBatch().orElseThrow().nextOffset())
+            .isEqualTo(gapEndOffset);
+        assertThat(fetchRecords(socket, createFetch(20, 0, 1), 10).sizeInBytes()).isZero();
+        assertThat(listOffsets(fetchRecords(socket, 0, 1 << 20, 1 << 20))).startsWith(0L);
+      }
+    }
+  }
+
+  @Test
+  void passesALostEndBehindCompactedOffsets() throws Exception {
+    String url = directory.resolve("archive").toUri().toString();
+    startCluster("production", 0);
+    createTopic(COMPACTION);
+    List.of("a", "b", "b").forEach(key -> appendValue(key).join());
+    waitUntilCompacted(2);
+    archiveLog(url);
+    killCluster();
+    startCluster("restored", 0);
+    cli.runCommand("archive restore %s --yes".formatted(url)).assertSuccess();
+    cli.runCommand("archive resume --yes").assertSuccess();
+    long newOffset = appendValue("b").join();
+    appendValue("c").join();
+    // Without an archiver, the log is not trimmed to the end of its newest snapshot.
+    createWait("the removal of the earlier value")
+        .until(
+            () -> client.read(LOG, 1, 10).handle((_, failure) -> failure).join(),
+            failure ->
+                failure != null
+                    && ChainlogException.findErrorCode(failure) == ErrorCode.OFFSET_LOST);
+
+    try (var socket = openSocket()) {
+      assertThat(listOffsets(fetchRecords(socket, 1, 1, 1 << 20))).startsWith(newOffset);
+    }
+  }
+
+  private void startCluster(String name, int gatewayCount) {
+    cluster =
+        LocalCluster.startCluster(
+            Clusters.createOptions(directory.resolve(name), 1, 0)
+                .setControllerCount(1)
+                .setGatewayCount(gatewayCount)
+                .setServesKafka(true)
+                .build());
+    client = ChainlogClient.connect(cluster.createClientOptions().build(), name);
+    cli = Cli.createCli(cluster);
+  }
+
+  private void createTopic(String options) {
+    cli.runCommand("topic create parcels --logs 1 --chain-length 1 --min-chain-length 1" + options)
+        .assertSuccess();
+  }
+
+  private void appendEntries(int count) {
+    for (int index = 0; index < count; index++) {
+      client.append(NewEntry.of(LOG, new byte[1])).join().getOffsetOrThrow();
+    }
+  }
+
+  private CompletableFuture<Long> appendValue(String key) {
+    return client
+        .append(NewEntry.of(Destination.ofKey(LOG.topic(), key), new byte[1]))
+        .thenApply(result -> result.getOffsetOrThrow());
+  }
+
+  private void waitUntilCompacted(long offset) {
+    createWait("a snapshot up to offset " + offset)
+        .until(() -> client.getOffsetRange(LOG).join().getCompactedOffset() >= offset);
+  }
+
+  private void archiveLog(String url) throws IOException {
+    cli.runCommand("topic set-archive parcels %s --yes".formatted(url)).assertSuccess();
+    Process archiver =
+        cli.createProcessBuilder("archive run --interval 200ms")
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("archiver.log").toFile())
+            .start();
+    try {
+      createWait("a complete archive")
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.fetchStatus().archives())
+                      .isNotEmpty()
+                      .allSatisfy(
+                          archive ->
+                              assertThat(archive.logs().getFirst())
+                                  .returns(true, log -> log.confirmed())
+                                  .returns(
+                                      client
+                                          .getLatestOffset(new LogName(archive.topic().name(), 0))
+                                          .join(),
+                                      log -> log.archivedOffset())));
+    } finally {
+      archiver.destroyForcibly().onExit().join();
+    }
+  }
+
+  private KafkaSocket openSocket() throws IOException {
+    return new KafkaSocket(cluster.getKafkaBootstrap().getFirst());
+  }
+
+  /** The first log's leader epochs are its chain's. */
+  private int fetchLastEpoch() {
+    long endOffset = client.getLatestOffset(LOG).join();
+    return (int) client.findEntry(LOG, endOffset - 1).join().orElseThrow().getEpoch();
+  }
+
+  private static long fetchEndOffset(KafkaSocket socket, int leaderEpoch) {
+    var request = new OffsetForLeaderEpochRequestData();
+    request
+        .topics()
+        .add(
+            new OffsetForLeaderTopic()
+                .setTopic(LOG.topic())
+                .setPartitions(
+                    List.of(new OffsetForLeaderPartition().setLeaderEpoch(leaderEpoch))));
+    return createWait("the end of an epoch")
+        .until(
+            () ->
+                socket
+                    .callApi(request, 3, new OffsetForLeaderEpochResponseData())
+                    .topics()
+                    .find(LOG.topic())
+                    .partitions()
+                    .getFirst(),
+            partition -> partition.errorCode() == 0)
+        .endOffset();
+  }
+
+  private static FetchRequestData createFetch(long offset, int minBytes, int maxBytes) {
+    var partition =
+        new FetchRequestData.FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(maxBytes);
+    return new FetchRequestData()
+        .setMinBytes(minBytes)
+        .setMaxWaitMs(minBytes == 0 ? 0 : 30_000)
+        .setTopics(
+            List.of(
+                new FetchRequestData.FetchTopic()
+                    .setTopic(LOG.topic())
+                    .setPartitions(List.of(partition))));
+  }
+
+  private static MemoryRecords fetchRecords(
+      KafkaSocket socket, long offset, int minBytes, int maxBytes) {
+    return fetchRecords(socket, createFetch(offset, minBytes, maxBytes), FETCH_VERSION);
+  }
+
+  private static MemoryRecords fetchRecords(
+      KafkaSocket socket, FetchRequestData request, int version) {
+    return (MemoryRecords)
+        createWait("a fetch without an error")
+            .until(
+                () ->
+                    socket
+                        .callApi(request, version, new FetchResponseData())
+                        .responses()
+                        .getFirst()
+                        .partitions()
+                        .getFirst(),
+                partition -> partition.errorCode() == 0)
+            .records();
+  }
+
+  private static List<Long> listOffsets(MemoryRecords records) {
+    var offsets = new ArrayList<Long>();
+    for (Record record : records.records()) {
+      offsets.add(record.offset());
+    }
+    return offsets;
+  }
+}
