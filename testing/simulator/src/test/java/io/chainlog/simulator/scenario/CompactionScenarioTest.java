@@ -1,5 +1,7 @@
 package io.chainlog.simulator.scenario;
 
+import io.chainlog.cluster.admin.AdminResponse;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.client.ClientOptions;
@@ -157,9 +159,13 @@ final class CompactionScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void compactsDespiteAQuotaForAllClientIds() {
     startTopic(ClusterShape.createSingleLogShape(3), 60_000);
-    appendUniqueKeys();
-    operator.sendRequest(new AdminRequest.SetQuota(Quota.Subject.CLIENT_ID, "*", 1));
+    for (int index = 0; index < UNIQUE_KEY_COUNT; index++) {
+      appendAndWait("key-" + index, new byte[10_000]);
+    }
+    var responses = new ArrayList<AdminResponse>();
+    operator.sendRequest(new AdminRequest.SetQuota(Quota.Subject.CLIENT_ID, "*", 1000), responses::add);
     runFor(1000);
+    assertThat(responses).singleElement().isInstanceOf(AdminResponse.Result.class);
 
     workload.startCompactors();
 

@@ -1,5 +1,6 @@
 package io.chainlog.simulator.scenario;
 
+import io.chainlog.simulator.cluster.SimulatedNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainConfiguration;
@@ -61,13 +62,25 @@ class ManyLogsScenarioTest extends LoadScenario {
   @RepeatedTest(LOAD_SEED_COUNT)
   void acknowledgesLargeAppendsWhileLogsThatCannotCommitFillTheHeadsBudget() {
     cluster = new SimulatedCluster(loop, new ClusterShape(3, 3, 30, 3, 3, 200_000, 1_000_000));
-    cluster.getNodes().forEach(node -> node.setMaxHeapBytes(8 << 20));
     startCluster();
+    cluster.getNodes().forEach(node -> node.setMaxHeapBytes(8 << 20));
+    cluster.getNodes().forEach(Scenario::restartNode);
+    runFor(5_000);
+    assertRecovery();
+    SimulatedNode head = getMembers().getFirst();
     network.dropMessages(
         (_, _, message) ->
             message instanceof PeerMessage.Replicate replicate && replicate.logId() != LOG_ID);
+    // One append in each of six logs exceeds the limit and the reserve, which total 384 KiB.
+    List<ChainConfiguration> stalledChains =
+        cluster.getChains().stream()
+            .skip(1)
+            .filter(chain -> cluster.getMembers(chain).getFirst().equals(head))
+            .limit(6)
+            .toList();
+    assertThat(stalledChains).hasSize(6);
     for (int round = 0; round < 5; round++) {
-      cluster.getChains().stream().skip(1).forEach(this::sendLargeAppend);
+      stalledChains.forEach(this::sendLargeAppend);
       runFor(100);
     }
     runFor(1500);
