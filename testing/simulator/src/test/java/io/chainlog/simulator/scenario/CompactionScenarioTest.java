@@ -1,7 +1,5 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.cluster.admin.AdminResponse;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.client.ClientOptions;
@@ -14,6 +12,7 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.Quota;
 import io.chainlog.cluster.TopicConfig;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.protocol.CompactedOffsetMessage;
 import io.chainlog.protocol.LostRangeMessage;
 import io.chainlog.protocol.RecordBatch;
@@ -32,6 +31,7 @@ import io.chainlog.simulator.invariant.ReferenceLog;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.workload.ClientMachine;
 import io.chainlog.simulator.workload.WireClient;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -163,7 +163,8 @@ final class CompactionScenarioTest extends Scenario {
       appendAndWait("key-" + index, new byte[10_000]);
     }
     var responses = new ArrayList<AdminResponse>();
-    operator.sendRequest(new AdminRequest.SetQuota(Quota.Subject.CLIENT_ID, "*", 1000), responses::add);
+    operator.sendRequest(
+        new AdminRequest.SetQuota(Quota.Subject.CLIENT_ID, "*", 1000), responses::add);
     runFor(1000);
     assertThat(responses).singleElement().isInstanceOf(AdminResponse.Result.class);
 

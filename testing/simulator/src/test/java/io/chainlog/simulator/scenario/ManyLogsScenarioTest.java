@@ -1,6 +1,5 @@
 package io.chainlog.simulator.scenario;
 
-import io.chainlog.simulator.cluster.SimulatedNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainConfiguration;
@@ -10,6 +9,7 @@ import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.RequestKey;
 import io.chainlog.simulator.workload.Payloads;
 import java.util.ArrayList;

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.simulator.cluster.NodeProcess;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
@@ -74,6 +76,27 @@ class RebuildScenarioTest extends Scenario {
     assertRecovery();
   }
 
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "trimmed-holder-behind-rebuilt-head", message = "diverged nodes")
+  void admitsIntactHolderWhoseLastBatchIsTrimmedBehindRebuiltHead() throws IOException {
+    startChain(2);
+    createTrimmedHistory();
+    resumeFromRebuiltReplica();
+    appendEntries(5);
+    runFor(2000);
+    operator.sendRequest(
+        new AdminRequest.TrimLog(Operator.TOPIC, 0, log.getCommitOffset() - 1, false));
+    runFor(5000);
+
+    nodeA.startProcess();
+    runFor(3000);
+    operator.sendRequest(new AdminRequest.SetChainLength(Operator.TOPIC, 3, 2, false));
+    cluster.setChainLength(3, 2);
+    runFor(20_000);
+
+    assertThat(operator.listDivergedNodes()).as("diverged nodes").isEmpty();
+  }
+
   @RepeatedTest(SEED_COUNT)
   void refusesHolderWithAnotherBatchBehindRebuiltHead() throws IOException {
     startChain(2);
@@ -126,6 +149,37 @@ class RebuildScenarioTest extends Scenario {
 
     assertRecovery();
     assertThat(log.getLostRanges().getFirst().fromOffset()).isEqualTo(holderEndOffset);
+    assertThat(operator.listDivergedNodes()).isEmpty();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void repeatsTheCorrectionAfterTheRebuiltReferenceLosesPower() throws IOException {
+    startChain(3);
+    createTerms();
+    long firstKeptOffset = log.getCommitOffset();
+    appendPastCache();
+    runFor(2000);
+    List<SimulatedNode> members = getMembers();
+    members.getLast().crashProcess();
+    appendEntries(5);
+    SimulatedNode rebuilt = members.get(1);
+    resumeWithoutOldFiles(members, firstKeptOffset);
+    long missingCount = OffsetRanges.countEntries(getReplica(rebuilt).getMissingRanges());
+    waitUntil(
+        "the copy has begun",
+        () ->
+            missingCount == 0
+                || OffsetRanges.countEntries(getReplica(rebuilt).getMissingRanges())
+                    < missingCount);
+
+    rebuilt.losePower();
+    rebuilt.startProcess();
+    runFor(10_000);
+    // Until an epoch is active, the rebuilt replica's end counts as damaged.
+    operator.acceptLostEnd(0, log.getCommitOffset(), 0);
+
+    assertRecovery();
+    assertThat(log.getLostRanges()).isEmpty();
     assertThat(operator.listDivergedNodes()).isEmpty();
   }
 
