@@ -48,7 +48,8 @@ whose requests are the same as those of a consumer. So the only fix is to refuse
 | A key in another partition | Stored in the key's partition. The requested one would break the key's order, and no response names an offset. |
 | Not the leader | Relayed |
 | The request's entries exceed 16 MiB | Deferred, as for kafkajs |
-| No permission, unknown topic, too large, log unavailable | Lost, as on Kafka. The node logs a warning. |
+| A quota, an unavailable log, no controller contact, a stop | [Kept and retried](bugs/acks-0-batches-dropped.md) |
+| No permission, unknown topic, too large | Lost, as on Kafka. The node logs a warning. |
 
 ## Equal records of librdkafka
 

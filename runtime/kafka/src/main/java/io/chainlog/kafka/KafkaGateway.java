@@ -28,6 +28,7 @@ import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -61,6 +62,7 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** A node's or gateway's port for Kafka clients. It serves them through the native client. */
 public final class KafkaGateway implements AutoCloseable {
@@ -78,6 +80,8 @@ public final class KafkaGateway implements AutoCloseable {
   private final MemoryPool produceMemory;
   private final MemoryPool fetchMemory;
   private final RetainedReads retainedReads;
+  private final ProduceApi produce;
+  private @Nullable KafkaListener listener;
 
   public KafkaGateway(
       KafkaConfig config,
@@ -91,6 +95,12 @@ public final class KafkaGateway implements AutoCloseable {
     produceMemory = new MemoryPool(Math.min(heapBytes / 2, MAX_PRODUCE_MEMORY_BYTES));
     fetchMemory = new MemoryPool(heapBytes / 2);
     retainedReads = new RetainedReads(cluster, heapBytes / 2);
+    produce =
+        new ProduceApi(
+            cluster,
+            produceMemory,
+            new ProducePolicy(config.allowsNonIdempotent(), config.allowsAnyPartition()),
+            heapBytes / 2);
   }
 
   public void startListening(SecurityContext security, int maxConnectionCount) throws IOException {
@@ -101,8 +111,20 @@ public final class KafkaGateway implements AutoCloseable {
     addGroupApis(apis, new GroupCoordinator(cluster, topicAdmin, metrics));
     var scheduler =
         new ProduceScheduler(cluster.loop(), produceMemory, ProduceApi::estimateEntryBytes);
-    new KafkaListener(apis, cluster, security, scheduler, metrics, maxConnectionCount)
-        .startListening(config.address());
+    listener = new KafkaListener(apis, cluster, security, scheduler, metrics, maxConnectionCount);
+    listener.startListening(config.address());
+  }
+
+  /**
+   * Stores what producers with {@code acks=0} have sent, before a stop. See {@link
+   * KafkaListener#drainConnections}.
+   */
+  public CompletableFuture<Boolean> drainInput(boolean isFinal) {
+    KafkaListener started = Objects.requireNonNull(listener);
+    return CompletableFuture.allOf()
+        .thenComposeAsync(
+            _ -> started.drainConnections(isFinal, produce::hasUnacknowledgedBatches),
+            cluster.loop());
   }
 
   public KafkaMetrics getMetrics() {
@@ -115,11 +137,6 @@ public final class KafkaGateway implements AutoCloseable {
   }
 
   private void addDataApis(ApiTable apis) {
-    var produce =
-        new ProduceApi(
-            cluster,
-            produceMemory,
-            new ProducePolicy(config.allowsNonIdempotent(), config.allowsAnyPartition()));
     // Versions below 3 are not accepted, but librdkafka compresses only if they are advertised.
     apis.addApi(ApiKeys.PRODUCE, 0, 8, ProduceRequestData.class, produce::produceRecords);
     apis.addApi(

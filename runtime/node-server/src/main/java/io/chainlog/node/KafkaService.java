@@ -32,6 +32,7 @@ public final class KafkaService {
             new KafkaGateway(
                 config, clients::getClient, clients::sendAdminRequest, views::getView));
     gateway.startListening(security, limits.kafkaLimit());
+    resources.addInputDrainer(gateway::drainInput);
     return metrics -> {
       gateway.getMetrics().visitGauges(metrics::addGauge);
       gateway.getMetrics().visitCounters(metrics::addCounter);

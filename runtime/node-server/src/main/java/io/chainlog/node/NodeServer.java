@@ -95,6 +95,8 @@ public final class NodeServer implements AutoCloseable {
   @Override
   public void close() {
     driver.getClientDrainer().announceStop();
+    // After the handover, a log that needs this node takes no append.
+    resources.drainInput(/* isFinal= */ false);
     var handover = new CompletableFuture<Boolean>();
     coreLoop.execute(() -> driver.getCore().beginShutdown(() -> handover.complete(true)));
     resources.awaitEvent(handover, HANDOVER_TIMEOUT);

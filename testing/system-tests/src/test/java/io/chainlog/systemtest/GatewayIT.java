@@ -53,6 +53,10 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -237,6 +241,7 @@ final class GatewayIT {
         assertThatThrownBy(() -> client.read(DEVICE_LOG, 0, 1).join())
             .hasMessageContaining("does not allow");
       }
+      assertKafkaScope();
       restartGateways(
           securityDirectory, GatewayScope.UNLIMITED.replaceValues(Set.of(), List.of("other")));
       try (var client = connectClient(adminToken, "scoped")) {
@@ -244,6 +249,28 @@ final class GatewayIT {
       }
     } finally {
       restartGateways(securityDirectory, GatewayScope.UNLIMITED);
+    }
+  }
+
+  /** The gateways may only append, and only to topics that start with {@code def}. */
+  private void assertKafkaScope() throws Exception {
+    var settings =
+        new HashMap<String, Object>(
+            SecuredClients.createKafkaSettings(authority.getCaCertificateFile(), adminToken));
+    settings.put("bootstrap.servers", cluster.getKafkaBootstrap());
+    try (Admin admin = Admin.create(settings);
+        var producer =
+            new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      admin.createTopics(List.of(new NewTopic("outside", 1, (short) -1))).all().get();
+      producer.send(new ProducerRecord<>("default", 1, 1L, null, "first")).get();
+
+      // The failure raises the producer's epoch. An earlier timestamp asks for a comparison.
+      assertThatThrownBy(() -> producer.send(new ProducerRecord<>("outside", "scan")).get())
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
+      assertThatThrownBy(
+              () -> producer.send(new ProducerRecord<>("default", 1, 1L, null, "equal")).get())
+          .hasMessageContaining("may repeat records");
+      producer.send(new ProducerRecord<>("default", 1, null, "later")).get();
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
@@ -159,6 +160,22 @@ final class KafkaAdminIT {
                 .nodes()
                 .get())
         .hasSize(1);
+  }
+
+  @Test
+  void keepsTheRetentionWhenMirrorMakerResetsTheDefaultsOfItsSource() throws Exception {
+    createTopic("migrated", Map.of("retention.ms", "86400000", "retention.bytes", "1000000"));
+    List<AlterConfigOp> resets =
+        Stream.of("retention.ms", "retention.bytes", "preallocate", "flush.ms")
+            .map(key -> new AlterConfigOp(new ConfigEntry(key, null), AlterConfigOp.OpType.DELETE))
+            .toList();
+
+    admin.incrementalAlterConfigs(Map.of(createResource("migrated"), resets)).all().get();
+    assertThat(describeConfigs("migrated").get("retention.ms").value()).isEqualTo("86400000");
+    assertThat(describeConfigs("migrated").get("retention.bytes").value()).isEqualTo("1000000");
+
+    alterConfig("migrated", "retention.ms", null);
+    assertThat(describeConfigs("migrated").get("retention.ms").value()).isEqualTo("-1");
   }
 
   @Test

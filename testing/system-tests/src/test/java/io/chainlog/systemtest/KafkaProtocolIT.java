@@ -241,6 +241,26 @@ final class KafkaProtocolIT {
   }
 
   @Test
+  void refusesABatchAboveAQuotaWithACodeThatLibrdkafkaDoesNotCount() throws Exception {
+    startCluster(1, 1);
+    runCommand("quota set topic default 1kB");
+    var sequence = new AtomicInteger();
+
+    // A new connection has no throttle, so the debt grows until the head refuses a batch.
+    PartitionProduceResponse refusal =
+        Clusters.createWait("a refusal by the quota")
+            .until(
+                () -> {
+                  socket = openSocket(0);
+                  return produceBatch(0, sequence.getAndIncrement(), "x".repeat(500_000));
+                },
+                response -> response.errorCode() != 0);
+
+    assertThat(refusal.errorMessage()).contains("QUOTA_EXCEEDED");
+    assertThat(Errors.forCode(refusal.errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
   void reportsAReusedSequenceAsOutOfOrder() throws Exception {
     startCluster(1, 1);
     produceUntilStored(0, 0, "first");

@@ -144,7 +144,7 @@ final class CheckpointLister {
                         range,
                         /* hasHistoryChanged= */ code == ErrorCode.HISTORY_CHANGED,
                         /* isLost= */ saved == null,
-                        /* isUnverifiable= */ code != null && code.isEntryRemoved()));
+                        /* isUnverifiable= */ code != null && code != ErrorCode.HISTORY_CHANGED));
               }
               return statuses;
             });

@@ -12,9 +12,9 @@ import java.util.OptionalLong;
  *     last, or ends before it
  * @param isLost whether the checkpoint's newest value was given up, so that loads fail until a
  *     reset
- * @param isUnverifiable whether the entry that the reader confirmed last was given up, or trimmed
- *     with its fingerprint, so that a subscription fails with {@code OFFSET_LOST} or {@code
- *     OFFSET_TRIMMED}
+ * @param isUnverifiable whether the entry that the reader confirmed last was given up, trimmed with
+ *     its fingerprint, or damaged in the archive, so that a subscription fails with {@code
+ *     OFFSET_LOST}, {@code OFFSET_TRIMMED} or {@code ARCHIVE_CORRUPT}
  */
 public record CheckpointStatus(
     OptionalLong nextOffset,

@@ -124,7 +124,23 @@ public final class CheckpointStore {
    */
   public CompletableFuture<Void> saveRecord(
       CheckpointId id, ReadPosition position, String metadata, long maxEpoch) {
-    return getWriter(id).submitSave(new CheckpointWriter.Save(position, metadata, null, maxEpoch));
+    return saveRecord(id, position, metadata, maxEpoch, CompletableFuture::allOf);
+  }
+
+  /**
+   * Like {@link #saveRecord(CheckpointId, ReadPosition, String, long)}, but it replaces a value
+   * that this store has not loaded or saved only if that was stored before a successful call of
+   * {@code guard}, and fails if a call fails.
+   */
+  public CompletableFuture<Void> saveRecord(
+      CheckpointId id,
+      ReadPosition position,
+      String metadata,
+      long maxEpoch,
+      Supplier<CompletableFuture<?>> guard) {
+    return getWriter(id)
+        .submitSave(
+            new CheckpointWriter.Save(position, metadata, /* isReset= */ false, guard, maxEpoch));
   }
 
   /** Sets a checkpoint whatever its value is. Running readers cannot undo that. */
@@ -150,7 +166,9 @@ public final class CheckpointStore {
       String metadata,
       long maxEpoch,
       Supplier<CompletableFuture<?>> guard) {
-    return getWriter(id).submitSave(new CheckpointWriter.Save(position, metadata, guard, maxEpoch));
+    return getWriter(id)
+        .submitSave(
+            new CheckpointWriter.Save(position, metadata, /* isReset= */ true, guard, maxEpoch));
   }
 
   /**

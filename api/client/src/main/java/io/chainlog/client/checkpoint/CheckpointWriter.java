@@ -23,23 +23,17 @@ final class CheckpointWriter {
   /**
    * A requested change.
    *
-   * @param resetGuard null unless the save replaces any current value; see {@link
-   *     CheckpointStore#replaceRecord}
+   * @param isReset whether the save replaces any current value
+   * @param guard precedes each write of a reset, and each other write that follows a read; see
+   *     {@link CheckpointStore#replaceRecord}
    * @param epoch see {@link CheckpointRecord}; the log is not read if it is above 0
    */
   record Save(
       ReadPosition position,
       String metadata,
-      @Nullable Supplier<CompletableFuture<?>> resetGuard,
-      long epoch) {
-    boolean isReset() {
-      return resetGuard != null;
-    }
-
-    CompletableFuture<?> runGuard() {
-      return resetGuard == null ? CompletableFuture.allOf() : resetGuard.get();
-    }
-  }
+      boolean isReset,
+      Supplier<CompletableFuture<?>> guard,
+      long epoch) {}
 
   /** What the application knows from one load, if any, and from its later saves. */
   private static final class View {
@@ -191,7 +185,8 @@ final class CheckpointWriter {
                                 new Save(
                                     completed.position(),
                                     save.metadata(),
-                                    save.resetGuard(),
+                                    save.isReset(),
+                                    save.guard(),
                                     completed.epoch()),
                                 submission.view())));
   }
@@ -221,7 +216,7 @@ final class CheckpointWriter {
     CheckpointRecord seen = view.seenRecord;
     return seen == null
         ? readAndWrite(clientId, save, view)
-        : writeRecord(clientId, createSuccessor(seen, save, view), save, view);
+        : writeRecord(clientId, createSuccessor(seen, save, view), save, view, save.isReset());
   }
 
   private CompletableFuture<Void> readAndWrite(String clientId, Save save, View view) {
@@ -239,7 +234,7 @@ final class CheckpointWriter {
                     ? substituteLostRecord(clientId, save)
                         .thenApply(current -> createSuccessor(current, save, view))
                     : CompletableFuture.failedFuture(failure))
-        .thenCompose(next -> writeRecord(clientId, next, save, view));
+        .thenCompose(next -> writeRecord(clientId, next, save, view, /* runsGuard= */ true));
   }
 
   /** Uses a generation above every earlier one, so that running readers cannot undo the reset. */
@@ -251,8 +246,8 @@ final class CheckpointWriter {
   }
 
   private CompletableFuture<Void> writeRecord(
-      String clientId, CheckpointRecord next, Save save, View view) {
-    return save.runGuard()
+      String clientId, CheckpointRecord next, Save save, View view, boolean runsGuard) {
+    return (runsGuard ? save.guard().get() : CompletableFuture.allOf())
         .thenCompose(
             unused ->
                 topic.writeRegister(

@@ -155,7 +155,9 @@ final class CheckpointedLogs {
         .exceptionallyCompose(
             failure -> {
               ErrorCode code = ChainlogException.findErrorCode(failure);
-              return code == ErrorCode.HISTORY_CHANGED || (code != null && code.isEntryRemoved())
+              return code == ErrorCode.HISTORY_CHANGED
+                      || code == ErrorCode.ARCHIVE_CORRUPT
+                      || (code != null && code.isEntryRemoved())
                   ? CompletableFuture.completedFuture(Optional.of(code))
                   : CompletableFuture.failedFuture(failure);
             });

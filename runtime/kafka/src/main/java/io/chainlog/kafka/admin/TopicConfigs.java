@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -102,15 +103,22 @@ final class TopicConfigs {
     var configs = new HashMap<>(changes);
     return convertParseFailure(
         () -> {
+          // MirrorMaker resets every config that the source leaves at Kafka's default, including
+          // many that chainlog lacks. That default is 7 days, so such a request removes no limit.
+          boolean resetsAllDefaults =
+              configs
+                  .entrySet()
+                  .removeIf(
+                      config ->
+                          config.getValue().isEmpty()
+                              && TopicSetting.findSetting(config.getKey()) == null
+                              && !Set.of(RETENTION_BYTES, RETENTION_MS).contains(config.getKey()));
+          if (resetsAllDefaults) {
+            configs.remove(RETENTION_BYTES, "");
+            configs.remove(RETENTION_MS, "");
+          }
           Long retentionBytes = parseChangedLimit(configs.remove(RETENTION_BYTES));
           Long retentionMs = parseChangedLimit(configs.remove(RETENTION_MS));
-          // MirrorMaker resets every config that the source leaves at Kafka's default.
-          configs
-              .entrySet()
-              .removeIf(
-                  config ->
-                      config.getValue().isEmpty()
-                          && TopicSetting.findSetting(config.getKey()) == null);
           configs.remove(KEY_HASH, topic.keyHash().getSettingValue());
           if (configs.containsKey(KEY_HASH)) {
             throw Errors.INVALID_CONFIG.exception("a topic's key.hash cannot be changed");

@@ -129,7 +129,7 @@ final class PendingAppends {
                 cluster.loop());
   }
 
-  private static boolean isUnanswered(@Nullable Throwable failure) {
+  static boolean isUnanswered(@Nullable Throwable failure) {
     ErrorCode code = failure == null ? null : ChainlogException.findErrorCode(failure);
     return code != null
         && code.isRetryable()

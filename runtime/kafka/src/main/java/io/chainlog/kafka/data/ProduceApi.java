@@ -69,12 +69,13 @@ public final class ProduceApi {
     }
   }
 
-  private record StoredBatch(long offset, boolean hasCreateTime) {}
+  private record StoredBatch(long offset, boolean needsAppendTime) {}
 
   private final ClusterAccess cluster;
   private final MemoryPool memory;
   private final ProducePolicy policy;
   private final PendingAppends pendingAppends;
+  private final UnacknowledgedBatches unacknowledgedBatches;
   private final StoredRuns storedRuns = new StoredRuns();
   private final SecureRandom random = new SecureRandom();
 
@@ -87,11 +88,19 @@ public final class ProduceApi {
   /** The size of its batches that wait for {@code earlierBatches}. */
   private long deferredBytes;
 
-  public ProduceApi(ClusterAccess cluster, MemoryPool memory, ProducePolicy policy) {
+  /** {@code maxRetryBytes} bounds the batches with {@code acks=0} that wait for a retry. */
+  public ProduceApi(
+      ClusterAccess cluster, MemoryPool memory, ProducePolicy policy, long maxRetryBytes) {
+    unacknowledgedBatches = new UnacknowledgedBatches(cluster, policy, maxRetryBytes);
     this.cluster = cluster;
     this.memory = memory;
     this.policy = policy;
     pendingAppends = new PendingAppends(cluster, memory);
+  }
+
+  /** Returns whether a stop would lose a batch with {@code acks=0}. */
+  public boolean hasUnacknowledgedBatches() {
+    return !unacknowledgedBatches.isEmpty();
   }
 
   public CompletableFuture<InitProducerIdResponseData> createProducerId(
@@ -252,9 +261,10 @@ public final class ProduceApi {
     var key =
         new StreamKey(
             principal.userName(), batch.getHeader().producerId(), topic.topicId(), log.index());
-    boolean hasCreateTime = batch.hasCreateTime();
+    // Clients would report an append time as their records' timestamp.
+    boolean needsAppendTime = acks != 0 && !batch.hasCreateTime();
     return submitBatch(exchange, topic, key, batch, acks)
-        .thenApply(offset -> new StoredBatch(offset, hasCreateTime));
+        .thenApply(offset -> new StoredBatch(offset, needsAppendTime));
   }
 
   private CompletableFuture<Long> submitBatch(
@@ -320,16 +330,14 @@ public final class ProduceApi {
             partition ->
                 Results.callAsync(
                     () -> {
-                      checkAvailability(
-                          exchange, new LogName(topic.name(), partition), /* acks= */ (short) 0);
-                      StreamKey targetKey = key.withPartition(partition);
-                      ProducerStream stream = getStream(exchange, topic, targetKey);
-                      return appendWithoutSequence(
-                          exchange,
-                          targetKey,
-                          stream,
-                          stream.copyEntries(
-                              entries, requireNonNull(indexesByPartition.get(partition))));
+                      ProducerStream stream =
+                          getStream(exchange, topic, key.withPartition(partition));
+                      return stream
+                          .getQueue(unacknowledgedBatches)
+                          .appendBatch(
+                              stream.copyEntries(
+                                  entries, requireNonNull(indexesByPartition.get(partition))),
+                              exchange.getSender());
                     }))
         .thenApply(List::getFirst);
   }
@@ -359,8 +367,7 @@ public final class ProduceApi {
   /** A native acknowledgement has no time. A slow disk must not withhold the response. */
   private CompletableFuture<Long> fetchAppendTime(
       ClusterView view, LogName log, StoredBatch batch) {
-    if (batch.hasCreateTime()) {
-      // Clients would report an append time as their records' timestamp.
+    if (!batch.needsAppendTime()) {
       return CompletableFuture.completedFuture(DefaultRecordBatch.NO_TIMESTAMP);
     }
     int logId = view.checkPartition(log).logIds().get(log.index());

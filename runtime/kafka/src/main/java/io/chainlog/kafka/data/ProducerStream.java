@@ -61,6 +61,9 @@ final class ProducerStream {
   /** The sequence of the next batch of a producer that has no sequences of its own. */
   private int nextSequence;
 
+  /** Null until the first batch with {@code acks=0}. */
+  private UnacknowledgedBatches.@Nullable StreamQueue queue;
+
   ProducerStream(
       ClusterAccess cluster,
       PendingAppends pendingAppends,
@@ -101,6 +104,18 @@ final class ProducerStream {
 
   /** Appends the batch of a producer that has neither sequences nor epochs. */
   CompletableFuture<Long> appendWithNextSequence(byte[] entries, RelayedSender sender) {
+    return appendBatch(createNextHeader(entries, sender), entries, /* isOldest= */ false);
+  }
+
+  UnacknowledgedBatches.StreamQueue getQueue(UnacknowledgedBatches batches) {
+    if (queue == null) {
+      queue = batches.createQueue(this, log);
+    }
+    return queue;
+  }
+
+  /** Reserves the next sequences for {@code entries}. */
+  BatchHeader createNextHeader(byte[] entries, RelayedSender sender) {
     var header =
         new BatchHeader(
             (short) 0,
@@ -110,7 +125,7 @@ final class ProducerStream {
             sender);
     nextSequence =
         (nextSequence + (int) EntryGroups.streamEntryIndexes(entries).count()) & Integer.MAX_VALUE;
-    return appendBatch(header, entries, /* isOldest= */ false);
+    return header;
   }
 
   /** A renumbered batch can combine an invalid record with stored ones. */
@@ -132,8 +147,7 @@ final class ProducerStream {
    * Appends {@code entries} at consecutive offsets, and returns the first offset. With {@code
    * isOldest}, the batch may follow a gap in the sequences.
    */
-  private CompletableFuture<Long> appendBatch(
-      BatchHeader header, byte[] entries, boolean isOldest) {
+  CompletableFuture<Long> appendBatch(BatchHeader header, byte[] entries, boolean isOldest) {
     short epoch = header.epoch();
     if (highestRequestId == null
         || highestRequestId.isCompletedExceptionally()

@@ -1,6 +1,7 @@
 package io.chainlog.kafka.group;
 
 import io.chainlog.client.LogName;
+import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.kafka.server.Results;
 import io.chainlog.protocol.ErrorCode;
@@ -93,7 +94,22 @@ public final class DeletionApis {
     if (group.membership().mayConsumeTopic(log.topic())) {
       throw Errors.GROUP_SUBSCRIBED_TO_TOPIC.exception();
     }
-    return group.store().deleteOffset(log, OffsetApis.getLogId(exchange, log));
+    int logId = OffsetApis.getLogId(exchange, log);
+    // Only a deleted register ends the default offset of a re-created topic, so that is stored
+    // first.
+    return OffsetApis.findDefaultOffset(exchange, group, log)
+        .thenCompose(
+            offset ->
+                offset < 0
+                    ? CompletableFuture.allOf()
+                    : group
+                        .store()
+                        .commitOffset(
+                            log,
+                            logId,
+                            new GroupStore.CommittedOffset(offset, LeaderEpochs.NO_EPOCH, ""),
+                            /* isMember= */ false))
+        .thenCompose(_ -> group.store().deleteOffset(log, logId));
   }
 
   /** Neither response has a message, so the log names the cause of a final refusal. */

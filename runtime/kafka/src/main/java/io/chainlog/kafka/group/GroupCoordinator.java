@@ -377,9 +377,10 @@ public final class GroupCoordinator {
   private void probeWithheldLogs(Slot slot, ConsumerGroup group) {
     List<LogName> logs = group.listWithheldLogs();
     if (!logs.isEmpty() && slot.lastProbe.isDone()) {
+      GroupStore store = slot.group.resultNow().store();
       slot.lastProbe =
           unreadableLogs
-              .findUnreadableLogs(logs, slot.group.resultNow().store().getVerificationTimeoutMs())
+              .findUnreadableLogs(store.getGroupId(), logs, store.getVerificationTimeoutMs())
               .thenAccept(
                   unreadable ->
                       logs.stream()

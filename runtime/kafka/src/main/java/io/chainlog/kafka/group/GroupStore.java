@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The membership is a compare-and-set register, and a coordinator writes it before its first
  * commit. A former coordinator's next write then fails, so it can complete no rebalance, and it
- * cannot move an offset back.
+ * cannot replace an offset that its successor has stored.
  */
 final class GroupStore {
   /** Longer than a failover. An unreadable log delays the offsets of the others by this much. */
@@ -101,6 +101,9 @@ final class GroupStore {
   private long requestId = Request.NO_REQUEST_ID;
   private @Nullable CompletableFuture<Boolean> lastWrite;
 
+  /** A write of the membership that has not started yet. */
+  private @Nullable CompletableFuture<Boolean> nextProof;
+
   /** {@code failureListener} runs on the loop if the membership cannot be loaded or stored. */
   GroupStore(
       ChainlogClient client,
@@ -126,6 +129,10 @@ final class GroupStore {
               inheritedSnapshot = snapshot.writerId() == 0 ? null : snapshot;
               return snapshot;
             });
+  }
+
+  String getGroupId() {
+    return lastSnapshot.groupId();
   }
 
   int getUnwrittenGeneration() {
@@ -205,6 +212,14 @@ final class GroupStore {
         });
   }
 
+  /** Returns, on the loop, whether the group has or has had an offset in {@code log}. */
+  CompletableFuture<Boolean> hasStoredOffset(LogName log, int logId) {
+    return registers
+        .getHighestRequestId(new CheckpointId(checkpointName, log).formatClientId(logId))
+        .thenApply(highestId -> highestId >= 0)
+        .whenCompleteAsync((_, _) -> {}, loop);
+  }
+
   CompletableFuture<Void> deleteOffset(LogName log, int logId) {
     LogOffsets offsets = getLogOffsets(log, logId);
     CompletableFuture<Void> completion =
@@ -277,7 +292,22 @@ final class GroupStore {
 
   /** Safe on any thread. A value that was read before its success is not a later coordinator's. */
   private CompletableFuture<Boolean> proveRole() {
-    return CompletableFuture.allOf().thenComposeAsync(_ -> writeSnapshot(lastSnapshot), loop);
+    return CompletableFuture.allOf().thenComposeAsync(_ -> joinNextProof(), loop);
+  }
+
+  /** The commits of many logs share one write, which starts after all of them have asked for it. */
+  private CompletableFuture<Boolean> joinNextProof() {
+    if (nextProof == null) {
+      nextProof =
+          (lastWrite == null ? CompletableFuture.allOf() : lastWrite)
+              .handleAsync((_, _) -> true, loop)
+              .thenCompose(
+                  _ -> {
+                    nextProof = null;
+                    return writeSnapshot(lastSnapshot);
+                  });
+    }
+    return nextProof;
   }
 
   private LogOffsets getLogOffsets(LogName log, int logId) {
@@ -371,7 +401,7 @@ final class GroupStore {
   /**
    * In Kafka the last commit wins, but only a coordinator that proves its role may undo another. A
    * consumer that has moved back after a data loss also replaces the abandoned position, and any
-   * commit replaces a lost one.
+   * commit replaces one that is lost or cannot be verified.
    *
    * @param maxEpoch 0 if the log is readable
    */
@@ -384,12 +414,13 @@ final class GroupStore {
                 .thenCompose(_ -> proveRole());
     return offsets
         .checkpoints
-        .saveRecord(offsets.id, position, value.metadata(), maxEpoch)
+        .saveRecord(offsets.id, position, value.metadata(), maxEpoch, this::proveRole)
         .exceptionallyCompose(
             failure -> {
               ErrorCode code = ChainlogException.findErrorCode(failure);
               return code == ErrorCode.STALE_CHECKPOINT
                       || code == ErrorCode.HISTORY_CHANGED
+                      || code == ErrorCode.ARCHIVE_CORRUPT
                       || CheckpointTopic.isValueLost(failure)
                   ? offsets.checkpoints.replaceRecord(
                       offsets.id, position, value.metadata(), maxEpoch, guard)

@@ -9,6 +9,7 @@ import io.chainlog.client.checkpoint.CheckpointRecord;
 import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.client.checkpoint.CheckpointTopic;
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.kafka.cluster.ClusterAccess;
@@ -167,10 +168,18 @@ public final class OffsetApis {
                           : Errors.COORDINATOR_LOAD_IN_PROGRESS)
                       .maybeThrow());
     }
+    // Sarama repeats the epoch of its OffsetFetch, which is not that of its last record. From
+    // cluster version 4 on no offset is assigned twice, so the check of the epoch is optional.
+    boolean checksEpoch =
+        exchange.getProfile().validatesCommittedOffsets()
+            || exchange.getView().getClusterVersion() < ClusterVersion.RELEASE_1_2;
     return store.commitOffset(
         log,
         logId,
-        new GroupStore.CommittedOffset(partition.committedOffset(), leaderEpoch, metadata),
+        new GroupStore.CommittedOffset(
+            partition.committedOffset(),
+            checksEpoch ? leaderEpoch : LeaderEpochs.NO_EPOCH,
+            metadata),
         isMember);
   }
 
@@ -230,22 +239,9 @@ public final class OffsetApis {
               (error == Errors.UNKNOWN_TOPIC_OR_PARTITION ? Errors.NONE : error).code()));
     }
     exchange.checkFirstMention(log);
-    // With auto.offset.reset=latest, a member would skip the first records of a re-created topic.
-    long defaultOffset =
-        group.membership().isRecreated(log.topic())
-            ? Objects.requireNonNull(exchange.getView().findTopic(log.topic())).getFirstOffset()
-            : -1;
     CompletableFuture<OffsetFetchResponsePartition> verified =
-        group
-            .store()
-            .loadOffset(log, getLogId(exchange, log))
-            .thenCompose(
-                record ->
-                    record.isPresent()
-                        ? addEpoch(log, record.get())
-                            .thenApply(present -> describeOffset(exchange, log, present))
-                        : CompletableFuture.completedFuture(
-                            new OffsetFetchResponsePartition().setCommittedOffset(defaultOffset)))
+        findDefaultOffset(exchange, group, log)
+            .thenCompose(defaultOffset -> loadOffset(exchange, group.store(), log, defaultOffset))
             .exceptionallyCompose(OffsetApis::describeAbandonedOffset);
     if (!exchange.getProfile().validatesCommittedOffsets()) {
       return verified;
@@ -264,6 +260,44 @@ public final class OffsetApis {
                     .thenCompose(
                         offset -> offset.map(CompletableFuture::completedFuture).orElse(verified))
                 : verified);
+  }
+
+  /**
+   * Returns what stands for an absent offset, or -1. With {@code auto.offset.reset=latest}, a
+   * member would skip the first records of a re-created topic. A deleted offset stays absent.
+   */
+  static CompletableFuture<Long> findDefaultOffset(
+      KafkaExchange exchange, GroupCoordinator.LoadedGroup group, LogName log) {
+    if (!group.membership().isRecreated(log.topic())) {
+      return CompletableFuture.completedFuture(-1L);
+    }
+    TopicDescriptor topic = Objects.requireNonNull(exchange.getView().findTopic(log.topic()));
+    return group
+        .store()
+        .hasStoredOffset(log, getLogId(exchange, log))
+        .thenApply(hasStored -> hasStored ? -1 : topic.getFirstOffset());
+  }
+
+  private CompletableFuture<OffsetFetchResponsePartition> loadOffset(
+      KafkaExchange exchange, GroupStore store, LogName log, long defaultOffset) {
+    var absent = new OffsetFetchResponsePartition().setCommittedOffset(defaultOffset);
+    return store
+        .loadOffset(log, getLogId(exchange, log))
+        .thenCompose(
+            record ->
+                record.isPresent()
+                    ? addEpoch(log, record.get())
+                        .thenApply(present -> describeOffset(exchange, log, present))
+                    : CompletableFuture.completedFuture(absent))
+        // An entry that the archive has lost is like a trimmed one. The consumer is past it.
+        .exceptionallyCompose(
+            failure ->
+                ChainlogException.findErrorCode(failure) == ErrorCode.ARCHIVE_CORRUPT
+                    ? lookUpOffset(exchange, store.getGroupId(), log)
+                        .thenApply(
+                            offset ->
+                                offset.orElseThrow(Errors.COORDINATOR_NOT_AVAILABLE::exception))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Native subscriptions and earlier releases store no epoch with an offset. */
@@ -298,6 +332,14 @@ public final class OffsetApis {
    */
   private CompletableFuture<Optional<OffsetFetchResponsePartition>> findUnverifiedOffset(
       KafkaExchange exchange, String groupId, LogName log) {
+    return lookUpOffset(exchange, groupId, log)
+        .thenApply(
+            stored ->
+                stored.filter(offset -> offset.committedLeaderEpoch() != LeaderEpochs.NO_EPOCH));
+  }
+
+  private CompletableFuture<Optional<OffsetFetchResponsePartition>> lookUpOffset(
+      KafkaExchange exchange, String groupId, LogName log) {
     var id = new CheckpointId(GroupNames.toCheckpointName(groupId), log);
     return new CheckpointStore(cluster.getClient())
         .lookUpRecords(Set.of(id.formatClientId(getLogId(exchange, log))))
@@ -305,8 +347,7 @@ public final class OffsetApis {
             records ->
                 records
                     .getOrDefault(id, Optional.empty())
-                    .map(record -> describeOffset(exchange, log, record))
-                    .filter(offset -> offset.committedLeaderEpoch() != LeaderEpochs.NO_EPOCH));
+                    .map(record -> describeOffset(exchange, log, record)));
   }
 
   private static CompletableFuture<OffsetFetchResponsePartition> describeAbandonedOffset(
@@ -389,7 +430,8 @@ public final class OffsetApis {
 
   private static CompletableFuture<OffsetFetchResponseData> createFailure(
       KafkaExchange exchange, OffsetFetchRequestData request, short errorCode) {
-    if (Errors.forCode(errorCode).exception() instanceof RetriableException temporary) {
+    if (Errors.forCode(errorCode).exception() instanceof RetriableException temporary
+        && !exchange.getProfile().needsCoordinatorErrors()) {
       // After such a code, librdkafka never starts its partitions. It retries after a
       // disconnection.
       throw temporary;

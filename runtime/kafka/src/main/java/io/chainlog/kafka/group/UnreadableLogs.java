@@ -2,8 +2,10 @@ package io.chainlog.kafka.group;
 
 import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointId;
+import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.client.checkpoint.CheckpointTopic;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.server.Results;
@@ -27,20 +29,32 @@ final class UnreadableLogs {
   CompletableFuture<List<LogName>> findUnverifiableLogs(
       String groupId, List<LogName> logs, ClusterView view, long timeoutMs) {
     return findUnreadableLogs(
-            logs.stream().filter(log -> hasLog(view, log)).distinct().toList(), timeoutMs)
+            groupId, logs.stream().filter(log -> hasLog(view, log)).distinct().toList(), timeoutMs)
         .thenCompose(unreadable -> filterLogs(unreadable, log -> hasOffset(groupId, log, view)));
   }
 
   /** Completes on the loop. A log that refuses the query, as a deleted one does, blocks nothing. */
-  CompletableFuture<List<LogName>> findUnreadableLogs(Collection<LogName> logs, long timeoutMs) {
+  CompletableFuture<List<LogName>> findUnreadableLogs(
+      String groupId, Collection<LogName> logs, long timeoutMs) {
     return filterLogs(
         logs,
         log ->
             cluster
-                .getClient()
-                .getOffsetRange(log)
-                .handle((_, _) -> false)
+                .getView()
+                .thenCompose(view -> probeLog(groupId, log, view).handle((_, _) -> false))
                 .completeOnTimeout(true, timeoutMs, TimeUnit.MILLISECONDS));
+  }
+
+  /** The verification of an offset in an archived log may need the store, unlike a range query. */
+  private CompletableFuture<?> probeLog(String groupId, LogName log, ClusterView view) {
+    CompletableFuture<?> range = cluster.getClient().getOffsetRange(log);
+    TopicDescriptor topic = view.findTopic(log.topic());
+    return topic == null || !ArchiveReference.isServed(topic)
+        ? range
+        : range.thenCompose(
+            _ ->
+                new CheckpointStore(cluster.getClient())
+                    .loadRecord(new CheckpointId(GroupNames.toCheckpointName(groupId), log)));
   }
 
   private CompletableFuture<Boolean> hasOffset(String groupId, LogName log, ClusterView view) {

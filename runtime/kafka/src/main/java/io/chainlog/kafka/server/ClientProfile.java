@@ -122,6 +122,11 @@ public final class ClientProfile {
     return isJava();
   }
 
+  /** franz-go keeps its coordinator after a disconnection, and replaces it after an error code. */
+  public boolean needsCoordinatorErrors() {
+    return softwareName.equals("kgo");
+  }
+
   private boolean mayBeKafkaJs() {
     return apiVersionsVersion == KAFKA_JS_API_VERSIONS_VERSION || !hasNegotiatedVersions();
   }

@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -79,6 +80,12 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   /** Whether the node has closed the connection, and discards its input. */
   private boolean isAborted;
 
+  /** Whether the client has sent a batch with {@code acks=0}. */
+  private boolean hasUnacknowledgedInput;
+
+  /** Whether the node sends nothing more, and reads until the client closes the connection. */
+  private boolean isOutputShutDown;
+
   /** Input that outlives the socket: a producer with {@code acks=0} closes without waiting. */
   private @Nullable ByteBuf remainingInput;
 
@@ -96,7 +103,8 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
             shared.metrics(),
             shared.outputBudget(),
             this::resumeReading,
-            this::closeStalledConnection);
+            this::closeStalledConnection,
+            this::endConnection);
   }
 
   /** Completes on the loop when the socket is closed and no input remains. */
@@ -114,9 +122,31 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     if (authenticator.getPrincipal() == null
         && nowNanos - connectNanos > AUTHENTICATION_TIMEOUT_NANOS) {
       closeConnection(CloseCause.UNAUTHENTICATED, "timed out waiting for SASL authentication");
-    } else if (responses.isObsolete(view, nowNanos)) {
+    } else if (!isOutputShutDown && responses.isObsolete(view, nowNanos)) {
       // No error code both reports an unknown outcome and makes Java's client look for the leader.
       closeConnection(CloseCause.NOT_LEADER, "the node has lost a partition or the controllers");
+    }
+  }
+
+  boolean hasUnacknowledgedInput() {
+    return hasUnacknowledgedInput;
+  }
+
+  /**
+   * Makes the client reconnect. The batches with {@code acks=0} that it has sent are still read.
+   */
+  void shutDownOutput() {
+    if (!isOutputShutDown && channel.isActive()) {
+      var _ = ((DuplexChannel) channel.flush()).shutdownOutput();
+    }
+    isOutputShutDown = true;
+  }
+
+  private void endConnection() {
+    if (hasUnacknowledgedInput) {
+      shutDownOutput();
+    } else {
+      var _ = channel.flush().close();
     }
   }
 
@@ -353,7 +383,9 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
             : new KafkaCodec.DecodedRequest(
                 new RequestHeaderData().setRequestApiKey(apiKey).setCorrelationId(frame.getInt(4)),
                 new ApiVersionsRequestData());
-    if (!channel.isActive() && request.expectsResponse()) {
+    if (!request.expectsResponse()) {
+      hasUnacknowledgedInput = true;
+    } else if (!channel.isActive() || isOutputShutDown) {
       return;
     }
     if (request.body() instanceof ApiVersionsRequestData versions) {
@@ -407,10 +439,14 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     if (isAborted) {
       return;
     }
-    isAborted = true;
-    resumeReading();
     shared.metrics().recordClose(cause);
     LOGGER.info("Closing Kafka client {}: {}", channel.remoteAddress(), reason);
+    if (cause == CloseCause.NOT_LEADER && hasUnacknowledgedInput) {
+      shutDownOutput();
+      return;
+    }
+    isAborted = true;
+    resumeReading();
     var _ = channel.close();
   }
 }

@@ -14,7 +14,10 @@ import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +25,20 @@ import org.slf4j.LoggerFactory;
 public final class KafkaListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaListener.class);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long DRAIN_POLL_INTERVAL_MS = 10;
+
+  /** Clients that need a new connection wait for this long, if the node still leads their logs. */
+  private static final long DRAIN_TIMEOUT_MS = 1000;
+
+  private static final long FINAL_DRAIN_TIMEOUT_MS = 5000;
+
+  /** How long a stop waits for a connection whose first batch may be in flight. */
+  private static final long FIRST_BATCH_TIMEOUT_MS = 100;
 
   private final KafkaConnection.Shared shared;
   private final int maxConnectionCount;
   private final Set<KafkaConnection> connections = new LinkedHashSet<>();
+  private @Nullable Channel serverChannel;
   private long nextLogNanos = System.nanoTime();
 
   public KafkaListener(
@@ -51,9 +64,44 @@ public final class KafkaListener {
   /** Listens until the loop is shut down. */
   public void startListening(ListenAddress address) throws IOException {
     EventLoop loop = shared.cluster().loop();
-    var _ =
+    serverChannel =
         new Sockets(shared.security()).listenForClients(address, loop, loop, this::acceptChannel);
     var _ = loop.scheduleWithFixedDelay(this::checkConnections, 1, 1, TimeUnit.SECONDS);
+  }
+
+  /**
+   * Accepts no further client, and ends the connections that have had a batch with {@code acks=0},
+   * or all. Completes on the loop when their input is read and {@code hasUnfinishedBatches} is
+   * false, or after a timeout. Runs on the loop.
+   */
+  public CompletableFuture<Boolean> drainConnections(
+      boolean includesAll, BooleanSupplier hasUnfinishedBatches) {
+    if (serverChannel != null) {
+      var _ = serverChannel.close();
+    }
+    return pollDrain(includesAll, hasUnfinishedBatches, System.nanoTime());
+  }
+
+  private CompletableFuture<Boolean> pollDrain(
+      boolean includesAll, BooleanSupplier hasUnfinishedBatches, long startNanos) {
+    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    boolean isWaiting = hasUnfinishedBatches.getAsBoolean();
+    for (KafkaConnection connection : List.copyOf(connections)) {
+      if (includesAll || connection.hasUnacknowledgedInput()) {
+        connection.shutDownOutput();
+        isWaiting |= connection.hasUnacknowledgedInput() || elapsedMs < FIRST_BATCH_TIMEOUT_MS;
+      }
+    }
+    if (isWaiting && elapsedMs < (includesAll ? FINAL_DRAIN_TIMEOUT_MS : DRAIN_TIMEOUT_MS)) {
+      return shared
+          .cluster()
+          .startTimer(DRAIN_POLL_INTERVAL_MS)
+          .thenCompose(_ -> pollDrain(includesAll, hasUnfinishedBatches, startNanos));
+    }
+    if (includesAll && hasUnfinishedBatches.getAsBoolean()) {
+      LOGGER.warn("Kafka batches with acks=0 are not stored after elapsedMs={}", elapsedMs);
+    }
+    return CompletableFuture.completedFuture(!isWaiting);
   }
 
   private void acceptChannel(Channel channel) {

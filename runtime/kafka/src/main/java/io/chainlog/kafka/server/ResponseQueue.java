@@ -34,6 +34,10 @@ final class ResponseQueue {
   private final Channel channel;
   private final KafkaMetrics metrics;
   private final Runnable progressListener;
+
+  /** Ends the connection after a request that has no response. */
+  private final Runnable failureListener;
+
   private final ArrayDeque<PendingResponse> pendingResponses = new ArrayDeque<>();
   private final MemoryPool outputMemory;
   private final OutputBudget.Account outputAccount;
@@ -45,7 +49,9 @@ final class ResponseQueue {
       KafkaMetrics metrics,
       OutputBudget outputBudget,
       Runnable progressListener,
-      Runnable stallListener) {
+      Runnable stallListener,
+      Runnable failureListener) {
+    this.failureListener = failureListener;
     outputMemory = outputBudget.getPool();
     outputAccount = outputBudget.openAccount(channel, stallListener);
     this.metrics = metrics;
@@ -131,7 +137,7 @@ final class ResponseQueue {
       } else {
         LOGGER.warn("Cannot answer Kafka client {}", channel.remoteAddress(), e);
       }
-      var _ = channel.flush().close();
+      failureListener.run();
       return Unpooled.EMPTY_BUFFER;
     }
   }

@@ -127,8 +127,14 @@ public final class AdminRelay {
     }
   }
 
-  /** The first consumer group of a cluster needs the topic in which it commits its offsets. */
+  /**
+   * A gateway counts the nodes in the status to choose a chain length, whatever its topics are. The
+   * first consumer group of a cluster needs the topic in which it commits its offsets.
+   */
   private static boolean isAllowedToGateway(AdminRequest request, Credential credential) {
+    if (request instanceof AdminRequest.GetStatus) {
+      return credential.isGateway();
+    }
     return credential.isGateway()
         && credential.permissions().allowsAction(Action.APPEND, TopicNames.CHECKPOINTS)
         && (request instanceof AdminRequest.GetRevision

@@ -5,7 +5,9 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +19,13 @@ public final class ServerResources {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerResources.class);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Stores input whose senders will not repeat it. It bounds its own duration. */
+  public interface InputDrainer {
+    /** {@code isFinal} is false while the server still has its roles. */
+    CompletableFuture<?> drainInput(boolean isFinal);
+  }
+
+  private final List<InputDrainer> inputDrainers = new ArrayList<>();
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
 
@@ -31,6 +40,19 @@ public final class ServerResources {
   public <T extends AutoCloseable> T addResource(T resource) {
     resources.push(resource);
     return resource;
+  }
+
+  public void addInputDrainer(InputDrainer drainer) {
+    inputDrainers.add(drainer);
+  }
+
+  /** Blocks until each {@link InputDrainer} has finished. */
+  public void drainInput(boolean isFinal) {
+    for (InputDrainer drainer : inputDrainers) {
+      if (!stopRequest.isDone()) {
+        awaitEvent(drainer.drainInput(isFinal), CLOSE_TIMEOUT);
+      }
+    }
   }
 
   public EventLoopGroup createGroup(String name, int threadCount) {
@@ -83,8 +105,9 @@ public final class ServerResources {
         .join();
   }
 
-  /** Stops the loops, and waits until the resources are closed. */
+  /** Drains the input, stops the loops, and waits until the resources are closed. */
   public void stopServer() {
+    drainInput(/* isFinal= */ true);
     stopRequest.complete(true);
     awaitEvent(termination, CLOSE_TIMEOUT);
   }

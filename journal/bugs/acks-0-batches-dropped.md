@@ -1,0 +1,8 @@
+# Valid batches with `acks=0` for healthy logs were dropped (known-4 and known-14 of 1.2.0)
+
+- **Found by:** A model tester, on real processes of 1.2.0.
+- **Symptom:** The producer reported success. 900 of 1,000 records were lost at a leader without controller contact, 100 of 1,000 under a quota, and 6 to 122 at a graceful stop.
+- **Cause:** These batches got the retryable refusals of producers that retry, and the close that followed discarded the connection's unread input.
+- **Fix:** The server is the one that retries: `UnacknowledgedBatches` keeps each stream's batches in order, and repeats them with the same request ids. A quota holds the connection back. An unavailable log does not, so that the producer's other logs continue. A connection with such batches is half-closed and read to its end. A stop does that before the handover, while logs that need the node still commit, and again at its end.
+- **Test:** `KafkaUnacknowledgedIT.storesTheBatchesThatFollowAnInvalidOne`, `storesBatchesThatANodeReadsDuringItsStop`, `keepsBatchesUntilTheControllersReturn` and `keepsABatchThatAQuotaRefuses`.
+- **Cost:** Kept batches take up to half of the Kafka port's share of the heap, beyond which they are dropped. A stop takes up to 100 ms longer with idle Kafka clients, and up to 6 s with a producer that does not close its connection.
