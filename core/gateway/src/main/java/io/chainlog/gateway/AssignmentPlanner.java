@@ -54,9 +54,25 @@ final class AssignmentPlanner {
         : null;
   }
 
+  /** Returns the same gateways in a new epoch, whose route has their present addresses. */
+  @Nullable GatewayAssignment planRenewal(GatewayAssignment current) {
+    return peers.isAvailable(current.primary())
+        ? current.moveTo(current.primary(), current.spare())
+        : null;
+  }
+
+  /** Makes this gateway the primary of a device that gets no service from either of its own. */
+  @Nullable GatewayAssignment planOutsideTakeover(GatewayAssignment current) {
+    int local = getLocalNumber();
+    return peers.isAvailable(local) && local != current.primary() && local != current.spare()
+        ? current.moveTo(local, chooseSpare(current.seed(), local))
+        : null;
+  }
+
   /**
    * Returns the next step to the device's two preferred gateways, or null. The primary names the
-   * preferred one as the spare, and that one takes over once the device has connected to it.
+   * preferred one as the spare, and that one takes over once the device has connected to it. If
+   * both are in one site, the device first moves to its spare, so that every pair spans two sites.
    */
   @Nullable GatewayAssignment planRebalance(
       GatewayAssignment current, boolean reachesAllHeads, long nowNanos) {
@@ -69,9 +85,20 @@ final class AssignmentPlanner {
     if (local == primary) {
       PeerGateways.Peer preferred = peers.findPreferredPeer(seed, _ -> true);
       PeerGateways.Peer spare = preferred == local ? findSpare(seed, local) : preferred;
-      return spare == null || spare.getNumber() == current.spare() || !spare.isStable(nowNanos)
-          ? null
-          : current.moveTo(current.primary(), spare.getNumber());
+      if (spare == null || spare.getNumber() == current.spare() || !spare.isStable(nowNanos)) {
+        return null;
+      }
+      PeerGateways.Peer remote = findSpare(seed, local);
+      if (remote == null
+          || remote.getSite().equals(local.getSite())
+          || !spare.getSite().equals(local.getSite())) {
+        return current.moveTo(current.primary(), spare.getNumber());
+      } else if (!remote.isStable(nowNanos)) {
+        return null;
+      }
+      return remote.getNumber() == current.spare()
+          ? current.moveTo(current.spare(), spare.getNumber())
+          : current.moveTo(current.primary(), remote.getNumber());
     }
     return local.getNumber() == current.spare()
             && reachesAllHeads

@@ -30,6 +30,8 @@ final class GatewayContext {
 
   long firstAnswerNanos;
 
+  GatewayCondition condition = GatewayCondition.HEALTHY;
+
   long appendCount;
   long repeatCount;
   long flushCount;

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,7 @@ public final class GatewayCore {
   private final ReadRelay reads;
   private final PeerGateways peers;
   private final RouteAnnouncer announcer;
+  private final FaultDetector faultDetector;
 
   /** The logs that a device has used in {@code topicGeneration}. */
   private final Map<Integer, LogForwarder> logs = new HashMap<>();
@@ -71,8 +73,9 @@ public final class GatewayCore {
     table = context.table;
     nodes = new NodeLinks(context, () -> haveLinksChanged = true);
     reads = new ReadRelay(context, nodes);
-    peers = new PeerGateways(context, () -> havePeersChanged = true);
+    peers = new PeerGateways(context, nodes, () -> havePeersChanged = true);
     announcer = new RouteAnnouncer(context, peers);
+    faultDetector = new FaultDetector(context, nodes, peers);
   }
 
   /** Starts the timers. It precedes the first {@link #applyTable}. */
@@ -94,6 +97,15 @@ public final class GatewayCore {
 
   public ChainTable getTable() {
     return table;
+  }
+
+  /** The driver must keep the gateway out of the table's list while the condition has a fault. */
+  public void setConditionListener(Consumer<GatewayCondition> listener) {
+    faultDetector.setConditionListener(listener);
+  }
+
+  public GatewayCondition getCondition() {
+    return context.condition;
   }
 
   /** Moves the devices to other gateways. Their requests are still served. */
@@ -375,6 +387,7 @@ public final class GatewayCore {
     context.writePacer.handleTick(nowNanos);
     nodes.handleTick(nowNanos);
     peers.handleTick(nowNanos);
+    faultDetector.handleTick(nowNanos);
     reads.handleTick(nowNanos);
     announcer.handleTick(reachesAllHeads, nowNanos);
     int maintenanceIndex = (int) (tickCount++ % MAINTENANCE_TICK_COUNT);

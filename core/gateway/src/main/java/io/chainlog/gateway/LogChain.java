@@ -114,40 +114,36 @@ final class LogChain {
     }
   }
 
-  /** Tells a follower that the head has not answered for {@code waitedNanos}. */
-  void reportSilentHead(long waitedNanos, boolean isConnected) {
-    Uplink follower = findResponsiveFollower();
+  /** Tells a follower that an append has waited for the head for {@code waitedNanos}. */
+  void reportLateHead(long waitedNanos) {
+    NodeLink follower = findResponsiveFollower();
     if (follower != null) {
-      follower.sendRequest(
-          new Request.ReportLateAppend(
-              // No handler has a negative id, and a refusal of id 0 would close the link.
-              -1,
-              route.logId(),
-              route.addresses().getFirst(),
-              (int) Math.min(TimeUnit.NANOSECONDS.toMillis(waitedNanos), Integer.MAX_VALUE),
-              isConnected));
+      follower.reportLateHead(
+          route, TimeUnit.NANOSECONDS.toMillis(waitedNanos), /* isConnected= */ true);
     }
   }
 
   /** Runs {@code action} if a follower passes its read barrier, which every member must answer. */
   void confirmAllMembers(Runnable action) {
-    Uplink follower = findResponsiveFollower();
+    NodeLink follower = findResponsiveFollower();
     if (follower != null) {
-      follower.sendQuery(
-          id -> new Request.GetOffsetRange(id, route.logId()),
-          response -> {
-            if (response instanceof Response.OffsetRange) {
-              action.run();
-            }
-          });
+      follower
+          .getAppendLink()
+          .sendQuery(
+              id -> new Request.GetOffsetRange(id, route.logId()),
+              response -> {
+                if (response instanceof Response.OffsetRange) {
+                  action.run();
+                }
+              });
     }
   }
 
-  private @Nullable Uplink findResponsiveFollower() {
+  private @Nullable NodeLink findResponsiveFollower() {
     for (int index = 1; index < route.addresses().size(); index++) {
       NodeLink follower = findMember(index);
       if (follower != null && follower.isResponsive()) {
-        return follower.getAppendLink();
+        return follower;
       }
     }
     return null;

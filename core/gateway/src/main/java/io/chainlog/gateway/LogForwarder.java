@@ -33,6 +33,9 @@ final class LogForwarder {
   /** A log with an older append does not keep up. */
   private static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The streams take turns, so the oldest few show the wait of all. */
+  private static final int SAMPLED_STREAM_COUNT = 8;
+
   private final GatewayContext context;
   private final LogChain chain;
   private final DrainTimer drainTimer;
@@ -64,6 +67,7 @@ final class LogForwarder {
   private long unreachableNanos;
 
   private long reportedNanos;
+  private long delayCheckNanos;
 
   /** {@code handover} moves a device to its spare gateway. */
   LogForwarder(
@@ -73,6 +77,7 @@ final class LogForwarder {
       Runnable routeListener,
       Consumer<ClientConnection> handover) {
     this.handover = handover;
+    this.delayCheckNanos = context.getNowNanos();
     this.context = context;
     this.drainTimer = new DrainTimer(context, logId);
     this.chain =
@@ -264,6 +269,7 @@ final class LogForwarder {
   boolean handleTick(long nowNanos) {
     sendAppends();
     checkHead(nowNanos);
+    checkLinkDelay(nowNanos);
     isActive = !streams.isEmpty();
     return isActive;
   }
@@ -289,9 +295,36 @@ final class LogForwarder {
     unreachableNanos += GatewayContext.TICK_NANOS;
     if (unreachableNanos - reportedNanos >= Math.min(reportedNanos, MAX_REPORT_INTERVAL_NANOS)) {
       reportedNanos = unreachableNanos;
-      chain.reportSilentHead(unreachableNanos + LATE_NANOS, link.isUsable());
-      if (isHandoverDue()) {
+      chain.reportLateHead(unreachableNanos + LATE_NANOS);
+      if (context.condition.hasFault()) {
+        handOverDevices();
+      } else if (isHandoverDue()) {
         chain.confirmAllMembers(this::handOverDevices);
+      }
+    }
+  }
+
+  /**
+   * Reports a head that answers steadily but ever later, if probes wait on its link too. They do
+   * not wait for a slow chain, a quota or the credit, none of which another head would change.
+   */
+  private void checkLinkDelay(long nowNanos) {
+    if (streams.isEmpty()
+        || head == null
+        || nowNanos - delayCheckNanos < MAX_REPORT_INTERVAL_NANOS) {
+      return;
+    }
+    delayCheckNanos = nowNanos;
+    long waitNanos =
+        streams.values().stream()
+            .limit(SAMPLED_STREAM_COUNT)
+            .mapToLong(stream -> stream.getWaitNanos(nowNanos))
+            .max()
+            .orElseThrow();
+    if (waitNanos >= BACKLOG_NANOS && unreachableNanos == 0) {
+      head.getAppendLink().sendProbe(nowNanos);
+      if (head.getAppendLink().getProbeDelayNanos(nowNanos) >= MAX_LATE_NANOS) {
+        chain.reportLateHead(waitNanos);
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.chainlog.gateway;
 
 import io.chainlog.cluster.NodeDescriptor;
+import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.ForwardedStreams;
@@ -17,21 +18,35 @@ final class NodeLink implements Uplink.Owner {
   /** A node that has left a probe unanswered for this long gets no new reads. */
   private static final long RESPONSIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** A gateway that has lost most links has left the list by then, and reports none of them. */
+  private static final long UNREACHABLE_NANOS = Uplink.UNREACHED_NANOS * 3 / 2;
+
   private final String clientAddress;
   private final Runnable stateListener;
   private final Uplink appendLink;
   private final Uplink readLink;
 
   private final ArrayDeque<Integer> freeStreamIndexes = new ArrayDeque<>();
+  private String nodeId;
   private int streamCount;
   private int selectedStreamIndex = NO_STREAM;
   private long creditBytes = ForwardedStreams.MIN_CREDIT_BYTES;
 
   NodeLink(GatewayContext context, NodeDescriptor node, Runnable stateListener) {
+    this.nodeId = node.identity().nodeId();
     this.clientAddress = node.clientAddress();
     this.stateListener = stateListener;
     appendLink = new Uplink(context, node.peerAddress(), this);
     readLink = new Uplink(context, node.peerAddress(), _ -> stateListener.run());
+  }
+
+  String getNodeId() {
+    return nodeId;
+  }
+
+  /** A node may take over the addresses of one that it replaces. */
+  void setNodeId(String nodeId) {
+    this.nodeId = nodeId;
   }
 
   String getClientAddress() {
@@ -48,6 +63,32 @@ final class NodeLink implements Uplink.Owner {
 
   boolean isResponsive() {
     return appendLink.isUsable() && appendLink.getSilenceNanos() < RESPONSIVE_NANOS;
+  }
+
+  boolean isUnreached() {
+    return appendLink.isUnreached();
+  }
+
+  /** Returns whether it has been unreached for so long that it should not be a head. */
+  boolean isUnreachable() {
+    return appendLink.getUnreachedNanos() >= UNREACHABLE_NANOS;
+  }
+
+  /**
+   * Tells this follower that the head of {@code route} is late.
+   *
+   * @param isConnected false only if that head {@linkplain #isUnreachable is unreachable}, because
+   *     one such report moves it
+   */
+  void reportLateHead(LogRoute route, long waitedMs, boolean isConnected) {
+    appendLink.sendRequest(
+        new Request.ReportLateAppend(
+            // No handler has a negative id, and a refusal of id 0 would close the link.
+            -1,
+            route.logId(),
+            route.addresses().getFirst(),
+            (int) Math.min(waitedMs, Integer.MAX_VALUE),
+            isConnected));
   }
 
   /** Returns the limit on each log's unanswered bytes, for sparse and for bulk appends each. */

@@ -4,11 +4,13 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.protocol.LogRoute;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +22,12 @@ final class NodeLinks {
   /** Routes name a node by its client address. */
   private final Map<String, NodeLink> linksByClientAddress = new LinkedHashMap<>();
 
+  /** The table's routes that have a head, and their members' links. Null after a change. */
+  private @Nullable Membership membership;
+
   private boolean hasReaders;
+
+  private record Membership(List<LogRoute> routes, List<NodeLink> links) {}
 
   NodeLinks(GatewayContext context, Runnable stateListener) {
     this.context = context;
@@ -33,6 +40,7 @@ final class NodeLinks {
 
   /** Connects to the nodes of a chain that has changed, without the backoff of earlier failures. */
   void connectChain(int logId) {
+    membership = null;
     streamNodes(logId).forEach(node -> getOrCreateLink(node).getAppendLink().ensureConnecting());
   }
 
@@ -46,6 +54,7 @@ final class NodeLinks {
 
   /** Adds the links that the table needs, and closes the others. */
   void refreshLinks() {
+    membership = null;
     var neededLinks = new HashSet<NodeLink>();
     for (TopicDescriptor topic : context.table.getTopics()) {
       for (int logId : topic.logIds()) {
@@ -84,6 +93,82 @@ final class NodeLinks {
         .allMatch(link -> link != null && link.isResponsive());
   }
 
+  /** Returns whether most members pass {@code filter}, or {@code ifNone} if the table has none. */
+  boolean hasMemberMajority(Predicate<NodeLink> filter, boolean ifNone) {
+    List<NodeLink> links = getMembership().links();
+    return links.isEmpty() ? ifNone : 2 * links.stream().filter(filter).count() > links.size();
+  }
+
+  /**
+   * Returns whether most members have answered in the last {@code maxAgeNanos}, and probes the
+   * others if not.
+   */
+  boolean confirmContact(long maxAgeNanos, long nowNanos) {
+    Predicate<NodeLink> hasAnswered =
+        link ->
+            link.getAppendLink().isReady()
+                && nowNanos - link.getAppendLink().getResponseNanos() < maxAgeNanos;
+    if (hasMemberMajority(hasAnswered, /* ifNone= */ true)) {
+      return true;
+    }
+    getMembership().links().stream()
+        .filter(hasAnswered.negate())
+        .forEach(link -> link.getAppendLink().sendProbe(nowNanos));
+    return false;
+  }
+
+  boolean reachesAnyMember() {
+    List<NodeLink> links = getMembership().links();
+    return links.isEmpty() || !links.stream().allMatch(NodeLink::isUnreached);
+  }
+
+  @Nullable NodeLink drawResponsiveMember() {
+    List<NodeLink> links = getMembership().links().stream().filter(NodeLink::isResponsive).toList();
+    return links.isEmpty() ? null : links.get(context.environment.random().nextInt(links.size()));
+  }
+
+  List<LogRoute> listRoutesWithUnreachedHead() {
+    if (getMembership().links().stream().noneMatch(NodeLink::isUnreached)) {
+      return List.of();
+    }
+    return getMembership().routes().stream()
+        .filter(
+            route -> {
+              NodeLink head = findLink(route.addresses().getFirst());
+              return head != null && head.isUnreached();
+            })
+        .toList();
+  }
+
+  List<String> listUnreachedNodeIds() {
+    return linksByClientAddress.values().stream()
+        .filter(NodeLink::isUnreachable)
+        .map(NodeLink::getNodeId)
+        .sorted()
+        .toList();
+  }
+
+  private Membership getMembership() {
+    if (membership == null) {
+      List<LogRoute> routes =
+          context.table.getTopics().stream()
+              .flatMap(topic -> topic.logIds().stream())
+              .map(context.table::createRoute)
+              .filter(route -> !route.addresses().isEmpty())
+              .toList();
+      membership =
+          new Membership(
+              routes,
+              routes.stream()
+                  .flatMap(route -> route.addresses().stream())
+                  .distinct()
+                  .map(this::findLink)
+                  .filter(Objects::nonNull)
+                  .toList());
+    }
+    return membership;
+  }
+
   int countUnreachableNodes() {
     return (int)
         linksByClientAddress.values().stream().filter(link -> !link.isResponsive()).count();
@@ -111,6 +196,7 @@ final class NodeLinks {
       linksByClientAddress.put(node.clientAddress(), link);
       stateListener.run();
     }
+    link.setNodeId(node.identity().nodeId());
     return link;
   }
 }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Moves cost handshakes and resends, so overloaded gateways must not pass their devices around.
  * A delay that most peers share, also because this gateway is the slow one, raises the timeout.
+ *
+ * <p>A gateway suspects a peer only while most members answer it. Otherwise its own links may have
+ * failed, and it would take devices that it cannot serve.
  */
 final class PeerGateways {
   private static final long SUSPICION_NANOS = TimeUnit.MILLISECONDS.toNanos(70);
@@ -25,6 +28,9 @@ final class PeerGateways {
 
   /** After this silence of one peer all are probed, so the common delay is known in time. */
   private static final long COMPARISON_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** The members are probed this long before a peer's silence reaches the timeout. */
+  private static final long CONTACT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   /** Among many peers, one of those probes is late again, and would start the next round. */
   private static final long COMPARISON_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -104,16 +110,19 @@ final class PeerGateways {
   }
 
   private final GatewayContext context;
+  private final NodeLinks nodes;
   private final Runnable failureListener;
   private final Map<Integer, Peer> peersByNumber = new HashMap<>();
   private List<Peer> peers = List.of();
   private @Nullable Peer localPeer;
   private boolean isStopping;
+  private boolean servesKafka;
   private long suspicionNanos = SUSPICION_NANOS;
   private long nextComparisonNanos;
 
-  PeerGateways(GatewayContext context, Runnable failureListener) {
+  PeerGateways(GatewayContext context, NodeLinks nodes, Runnable failureListener) {
     this.context = context;
+    this.nodes = nodes;
     this.failureListener = failureListener;
     this.nextComparisonNanos = context.getNowNanos();
   }
@@ -130,6 +139,19 @@ final class PeerGateways {
   boolean isAvailable(int number) {
     Peer peer = findPeer(number);
     return peer != null && peer.isAvailable;
+  }
+
+  /** Returns the links to the other listed gateways that could take all clients of this one. */
+  List<Uplink> listReplacementLinks() {
+    return peers.stream()
+        .filter(peer -> !servesKafka || !peer.descriptor.kafkaAddress().isEmpty())
+        .map(peer -> peer.link)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  boolean hasClientAddress(String address) {
+    return peers.stream().anyMatch(peer -> peer.getClientAddress().equals(address));
   }
 
   /**
@@ -184,6 +206,7 @@ final class PeerGateways {
       listedPeers.add(peer);
       if (peer.link == null) {
         localPeer = peer;
+        servesKafka = !descriptor.kafkaAddress().isEmpty();
         peer.isAvailable = !isStopping;
       }
     }
@@ -263,9 +286,14 @@ final class PeerGateways {
       if (link == null) {
         continue;
       }
-      boolean isAvailable =
-          !link.hasFailed()
-              && link.getSilenceNanos() < (link.isReady() ? suspicionNanos : MAX_SUSPICION_NANOS);
+      long remainingNanos =
+          (link.isReady() ? suspicionNanos : MAX_SUSPICION_NANOS) - link.getSilenceNanos();
+      boolean isAvailable = !link.hasFailed() && remainingNanos > 0;
+      if (peer.isAvailable
+          && (link.hasFailed() || remainingNanos <= CONTACT_CHECK_NANOS)
+          && !confirmOwnLinks(link)) {
+        continue;
+      }
       if (isAvailable != peer.isAvailable) {
         peer.recordAvailability(isAvailable, context.getNowNanos());
         hasNewFailure |= !isAvailable;
@@ -274,6 +302,16 @@ final class PeerGateways {
     if (hasNewFailure) {
       failureListener.run();
     }
+  }
+
+  /** Returns whether the failure or silence of {@code link} is the peer's own. */
+  private boolean confirmOwnLinks(Uplink link) {
+    if (link.hasFailed()) {
+      return link.isStopping()
+          || nodes.hasMemberMajority(NodeLink::isResponsive, /* ifNone= */ true);
+    }
+    return nodes.confirmContact(
+        link.getSilenceNanos() - GatewayContext.TICK_NANOS, context.getNowNanos());
   }
 
   /** The finalizer of SplitMix64. */

@@ -47,6 +47,12 @@ final class RouteAnnouncer {
   /** A device without a connection to its primary loses nothing by a move. */
   private static final long UNCONNECTED_TAKEOVER_WAIT_MS = 50;
 
+  /** The spare gets this time to take a device, before a gateway outside its route does. */
+  private static final long OUTSIDE_TAKEOVER_DELAY_MS = 700;
+
+  /** A device without a report for this long has no slow upload that a move would restart. */
+  private static final long TAKEOVER_WAIT_RESET_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private record Poll(int correlationId, long epoch) {}
 
   private static final class Watcher {
@@ -176,16 +182,26 @@ final class RouteAnnouncer {
     if (watcher == null) {
       return;
     }
+    if (context.getNowNanos() - watcher.reportExpiryNanos >= TAKEOVER_WAIT_RESET_NANOS) {
+      watcher.takeoverWaitMs = FIRST_TAKEOVER_WAIT_MS;
+    }
     watcher.reportExpiryNanos = context.getNowNanos() + REPORT_VALIDITY_NANOS;
     if (isLogHealthy) {
       // Gateways that only suspect each other cause no late append, so this move undoes none.
       watcher.takeoverMoveCount = -1;
     }
     answerPolls(watcher, planner::planRepair);
+    if (!report.isConnected() && !peers.hasClientAddress(report.headAddress())) {
+      // The epoch has no addresses, so the device may have kept those from before a restart.
+      answerPolls(watcher, planner::planRenewal);
+    }
     long minWaitMs = report.isConnected() ? watcher.takeoverWaitMs : UNCONNECTED_TAKEOVER_WAIT_MS;
     if (isLogHealthy && report.waitedMs() >= minWaitMs) {
       long previousEpoch = watcher.epoch;
       swapGateways(device, current -> current.spare() == planner.getLocalNumber());
+      if (report.waitedMs() >= minWaitMs + OUTSIDE_TAKEOVER_DELAY_MS) {
+        answerPolls(watcher, planner::planOutsideTakeover);
+      }
       if (watcher.epoch != previousEpoch && report.isConnected()) {
         watcher.takeoverWaitMs *= 4;
       }
@@ -216,7 +232,8 @@ final class RouteAnnouncer {
     for (int count = Math.ceilDiv(unsweptWatchers.size(), sweepTickCount--); count > 0; count--) {
       Watcher watcher = unsweptWatchers.remove();
       answerPolls(watcher, planner::planRepair);
-      if (nowNanos - watcher.epochNanos >= MIN_REBALANCE_AGE_NANOS) {
+      if (nowNanos - watcher.epochNanos >= MIN_REBALANCE_AGE_NANOS
+          && !context.condition.hasFault()) {
         answerPolls(watcher, current -> planner.planRebalance(current, reachesAllHeads, nowNanos));
       }
     }

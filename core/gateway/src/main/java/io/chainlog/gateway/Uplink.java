@@ -34,6 +34,9 @@ final class Uplink {
 
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  /** Longer than the silence after which a chain replaces a member that has failed. */
+  static final long UNREACHED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /**
    * Appends are coalesced behind unanswered ones for half of the usual time to an answer, within
    * these bounds. So a loaded cluster gets fewer packets, and a wait grows by a quarter on average.
@@ -92,6 +95,8 @@ final class Uplink {
   private boolean isProbePending;
   private long probeNanos;
   private long silenceNanos;
+  private long unreachedNanos;
+  private long probeRoundTripNanos;
   private long minRoundTripNanos;
   private long recentDelayNanos;
   private long responseNanos;
@@ -147,6 +152,25 @@ final class Uplink {
   /** Returns for how long a probe or handshake has been unanswered, beyond two round trips. */
   long getSilenceNanos() {
     return Math.max(0, silenceNanos - 2 * minRoundTripNanos);
+  }
+
+  boolean isStopping() {
+    return isStopping;
+  }
+
+  /** Returns the length of the present silence, across failed connections. */
+  long getUnreachedNanos() {
+    return unreachedNanos;
+  }
+
+  boolean isUnreached() {
+    return unreachedNanos >= UNREACHED_NANOS;
+  }
+
+  /** Returns for how long probes wait behind other requests. No commit delays their answers. */
+  long getProbeDelayNanos(long nowNanos) {
+    return Math.max(probeRoundTripNanos, isProbePending ? nowNanos - probeNanos : 0)
+        - 2 * minRoundTripNanos;
   }
 
   /** Returns the time of the last response of any kind. */
@@ -294,7 +318,8 @@ final class Uplink {
   private void handleProbeResponse(Response response) {
     isProbePending = false;
     failureCount = 0;
-    minRoundTripNanos = Math.min(minRoundTripNanos, context.getNowNanos() - probeNanos);
+    probeRoundTripNanos = context.getNowNanos() - probeNanos;
+    minRoundTripNanos = Math.min(minRoundTripNanos, probeRoundTripNanos);
     owner.handleProbeResponse(response);
   }
 
@@ -311,6 +336,7 @@ final class Uplink {
     long idleProbeIntervalNanos =
         Math.max(MIN_IDLE_PROBE_INTERVAL_NANOS, linkCount * IDLE_PROBE_NANOS_PER_LINK);
     recentDelayNanos -= recentDelayNanos / DELAY_DECAY_DIVISOR;
+    unreachedNanos += !isReady || isProbePending ? GatewayContext.TICK_NANOS : 0;
     if (connection == null) {
       if (nowNanos - reconnectNanos >= 0) {
         ensureConnecting();
@@ -359,6 +385,7 @@ final class Uplink {
     long nowNanos = context.getNowNanos();
     isReady = true;
     isStopping = false;
+    unreachedNanos = 0;
     connectionCount++;
     topicGeneration = welcome.topicGeneration();
     // A handshake takes at least two round trips.
@@ -378,6 +405,7 @@ final class Uplink {
       }
       if (isReady) {
         recentDelayNanos = Math.max(recentDelayNanos, getSilenceNanos());
+        unreachedNanos = 0;
       }
       silenceNanos = 0;
       responseNanos = context.getNowNanos();

@@ -44,6 +44,13 @@ public interface ClientConnection {
     return null;
   }
 
+  /**
+   * Returns whether the client is a server of the cluster, which has connected to the peer port.
+   */
+  default boolean isInternal() {
+    return false;
+  }
+
   /** Returns the sender of an append that arrives now: the selected stream, or this connection. */
   default ClientConnection getAppendSender() {
     ForwardedStreams streams = findForwardedStreams();

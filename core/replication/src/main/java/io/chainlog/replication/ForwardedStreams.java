@@ -20,6 +20,8 @@ public final class ForwardedStreams {
   private ClientConnection selectedStream;
   private String relayedPrincipal = "";
 
+  private boolean isGatewayLink;
+
   public ForwardedStreams(ClientConnection link) {
     this.link = link;
     this.selectedStream = link;
@@ -124,5 +126,14 @@ public final class ForwardedStreams {
     public int getMaxPayloadBytes() {
       return link.getMaxPayloadBytes();
     }
+  }
+
+  /** The connection has asked for credit, which only the core of a gateway does. */
+  public void markGatewayLink() {
+    isGatewayLink = true;
+  }
+
+  public boolean isGatewayLink() {
+    return isGatewayLink;
   }
 }

@@ -101,6 +101,11 @@ final class GatewayBackend implements ClientBackend {
   }
 
   @Override
+  public boolean acceptsReportsOfReaders() {
+    return true;
+  }
+
+  @Override
   public void flushOutput() {
     core.flushOutput();
   }

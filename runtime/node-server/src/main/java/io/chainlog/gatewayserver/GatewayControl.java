@@ -5,6 +5,7 @@ import io.chainlog.cluster.GatewayPoll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.control.ControlMessage;
+import io.chainlog.gateway.GatewayCondition;
 import io.chainlog.gateway.GatewayCore;
 import io.chainlog.node.client.ClientPort;
 import io.chainlog.node.control.ControllerLink;
@@ -20,9 +21,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A gateway's control loop: it follows the controllers, and passes their table to the others. */
 final class GatewayControl implements TableFollower.Driver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GatewayControl.class);
+
   private final ClientPort port;
   private final NodeLoop loop;
   private final TableFollower follower;
@@ -30,6 +35,11 @@ final class GatewayControl implements TableFollower.Driver {
   private final List<GatewayBackend> backends = new ArrayList<>();
   private final Map<String, ControllerLink> links = new HashMap<>();
   private final @Nullable CredentialLink credentialLink;
+
+  /** That of each backend. */
+  private final List<GatewayCondition> conditions = new ArrayList<>();
+
+  private GatewayCondition condition = GatewayCondition.HEALTHY;
   private boolean isStopping;
 
   GatewayControl(GatewayConfig config, ClientPort port, NodeLoop loop, List<NodeLoop> clientLoops) {
@@ -54,6 +64,14 @@ final class GatewayControl implements TableFollower.Driver {
               config,
               (successAction, failureAction) ->
                   loop.execute(() -> follower.confirmTable(successAction, failureAction))));
+      int index = conditions.size();
+      conditions.add(GatewayCondition.HEALTHY);
+      backends
+          .getLast()
+          .executeOnCore(
+              core ->
+                  core.setConditionListener(
+                      next -> loop.execute(() -> handleCondition(index, next))));
     }
   }
 
@@ -97,14 +115,39 @@ final class GatewayControl implements TableFollower.Driver {
         });
   }
 
+  /** Only the control loop may call this. */
+  boolean hasFault() {
+    return condition.hasFault();
+  }
+
+  private void handleCondition(int backendIndex, GatewayCondition backendCondition) {
+    conditions.set(backendIndex, backendCondition);
+    GatewayCondition next =
+        conditions.stream()
+            .filter(GatewayCondition::hasFault)
+            .findFirst()
+            .orElse(conditions.getFirst());
+    if (next.hasFault() && !condition.hasFault()) {
+      LOGGER.warn("The gateway {}, so its clients move to other gateways", next.fault());
+    } else if (!next.hasFault() && condition.hasFault()) {
+      LOGGER.info("The gateway takes clients again");
+    }
+    condition = next;
+    follower.setFault(next.fault());
+  }
+
   /** Returns why clients should not come here, or an empty string. */
   String findWaitReason() {
     if (isStopping) {
       return "the gateway is stopping";
+    } else if (condition.hasFault()) {
+      return "the gateway " + condition.fault();
     } else if (!follower.hasMajorityContact()) {
       return "the gateway has no contact with a controller majority";
     } else if (!follower.isListed()) {
       return "the gateway is starting";
+    } else if (!condition.reachesMember()) {
+      return "the gateway reaches no node";
     } else if (credentialLink != null && !credentialLink.isConnected()) {
       return "the gateway reaches no node that verifies credentials";
     }

@@ -140,7 +140,7 @@ public final class GatewayServer implements AutoCloseable {
                       follower.getClusterId(),
                       ClusterView.formatGatewayId(config.gatewayId()),
                       follower.hasMajorityContact(),
-                      table),
+                      control.hasFault() ? table.removeGateway(config.gatewayId()) : table),
               ClusterView.LocalReplicas.NONE);
       kafkaMetrics =
           KafkaService.startService(

@@ -156,7 +156,9 @@ public final class Simulation {
       recovery.waitUntil(archive::isRemoved, () -> "the archive was not removed");
       archive.close();
     }
-    if (PermanentFault.isTolerable(cluster, operator.listDivergedNodes())
+    if (hasGateways && loop.drawChance(0.4)) {
+      new GatewayAvailabilityCheck(cluster, operator, workload).checkLinkFault();
+    } else if (PermanentFault.isTolerable(cluster, operator.listDivergedNodes())
         && loop.drawChance(0.15)) {
       // A planned stop or a restart of most controllers that is in progress is a second fault.
       recovery.waitUntil(

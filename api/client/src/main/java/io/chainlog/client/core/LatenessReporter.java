@@ -99,9 +99,14 @@ final class LatenessReporter {
         2 * queueingNanos + Math.max(queueingNanos, propagationNanos));
   }
 
-  /** A rejection is no backlog, and moves the head only while its reports continue. */
+  /**
+   * A rejection is no backlog, and moves the head only while its reports continue. Nor is a route
+   * without a responsive gateway, and each gateway that the client tries instead needs a report.
+   */
   private long computeIntervalNanos(EndpointSession head) {
-    return Math.min(
-        reportedWaitNanos, head.getHistory().isRejected() ? MAX_DELAY_NANOS : MAX_INTERVAL_NANOS);
+    boolean isUrgent =
+        head.getHistory().isRejected()
+            || (routeWatch.getLog().isGatewayRoute() && routeWatch.findWatchingFollower() == null);
+    return Math.min(reportedWaitNanos, isUrgent ? MAX_DELAY_NANOS : MAX_INTERVAL_NANOS);
   }
 }

@@ -22,6 +22,7 @@ final class Query<T extends Response> extends PendingOperation {
   private static final long HEDGE_MAX_NANOS = 2_000_000_000;
   private static final long RETRY_BASE_NANOS = 4_000_000;
   private static final long RETRY_MAX_NANOS = 250_000_000;
+  private static final long FIRST_REPORT_NANOS = 500_000_000;
   private static final int MAX_FAILED_ADDRESS_COUNT = 3;
 
   /** Where the first attempt goes. */
@@ -68,6 +69,12 @@ final class Query<T extends Response> extends PendingOperation {
   private final List<String> failedAddresses = new ArrayList<>(0);
 
   private long nextAttemptNanos;
+
+  /** The time of the start, of the last response, or of the last change of the target. */
+  private long progressNanos;
+
+  private @Nullable LatenessReporter reporter;
+  private int attemptCount;
   private long routeEpoch;
   private int addressIndex;
   private int selectionCount;
@@ -82,6 +89,7 @@ final class Query<T extends Response> extends PendingOperation {
     this.answerType = answerType;
     startNanos = context.getNowNanos();
     nextAttemptNanos = startNanos;
+    progressNanos = startNanos;
   }
 
   /** Starts a query whose request {@code createRequest} builds from a correlation id. */
@@ -124,6 +132,7 @@ final class Query<T extends Response> extends PendingOperation {
         if (attempts.stream()
             .noneMatch(sent -> target.addresses().get().contains(sent.session.getAddress()))) {
           nextAttemptNanos = nowNanos;
+          progressNanos = nowNanos;
           selectionCount = 0;
         }
       }
@@ -144,8 +153,31 @@ final class Query<T extends Response> extends PendingOperation {
           Math.min(
               delayNanos,
               pool.getWatch(log).checkProgress(waitedNanos, failureCount > 0, nowNanos));
+      if (answerType == Response.Acknowledged.class) {
+        delayNanos = Math.min(delayNanos, reportIfLate(log, nowNanos));
+      }
     }
     return Math.max(0, delayNanos);
+  }
+
+  /**
+   * Reports a late group as a stream reports its oldest append, and returns the nanoseconds until
+   * the next report may be due. Many groups can wait at once, so the first report is later.
+   */
+  private long reportIfLate(CachedRoute log, long nowNanos) {
+    String headAddress = log.getHeadAddress();
+    long waitedNanos = nowNanos - progressNanos;
+    if (log.isGatewayRoute()) {
+      waitedNanos = Math.min(waitedNanos, log.getWatchedLog().getHeadSilenceNanos(nowNanos));
+    }
+    if (headAddress == null || !log.isResolved() || waitedNanos < FIRST_REPORT_NANOS) {
+      reporter = null;
+      return Math.max(FIRST_REPORT_NANOS - waitedNanos, HEDGE_BASE_NANOS);
+    }
+    if (reporter == null) {
+      reporter = new LatenessReporter(context, pool.getWatch(log), log.getLogId());
+    }
+    return reporter.reportIfLate(pool.getSession(headAddress), waitedNanos, attemptCount, nowNanos);
   }
 
   /** A batch is sent whole, so a retry of a read could not finish sooner on a slow link. */
@@ -245,6 +277,7 @@ final class Query<T extends Response> extends PendingOperation {
       if (session.isReady()) {
         var attempt = new Attempt(session, nowNanos);
         attempts.add(attempt);
+        attemptCount++;
         if (answerType == Response.Acknowledged.class) {
           session.declareSender(sender);
         }
@@ -337,6 +370,7 @@ final class Query<T extends Response> extends PendingOperation {
       }
       ChainlogException failure = session.createFailure(response);
       long nowNanos = context.getNowNanos();
+      progressNanos = nowNanos;
       if (target.log() != null) {
         target.log().learnRoute(response);
       }

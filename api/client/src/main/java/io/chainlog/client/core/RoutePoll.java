@@ -51,7 +51,7 @@ final class RoutePoll extends PendingOperation implements ResponseHandler {
     if (isHeld()
         && log.isGatewayRoute()
         && heldEpoch != log.getEpoch()
-        && log.getAddresses().contains(session.getAddress())) {
+        && (log.getAddresses().contains(session.getAddress()) || watch.isOutsidePoll(this))) {
       cancelPoll();
     }
     if (!isHeld() && (refusalCount == 0 || nowNanos - retryNanos >= 0)) {

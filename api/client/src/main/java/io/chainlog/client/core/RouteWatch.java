@@ -5,6 +5,7 @@ import io.chainlog.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,22 +179,41 @@ final class RouteWatch {
     if (rejectionMargin > 0) {
       return false;
     }
-    EndpointSession follower = findWatchingFollower();
+    List<EndpointSession> receivers =
+        Stream.of(findWatchingFollower(), findOutsideGateway()).filter(Objects::nonNull).toList();
     long nowNanos = context.getNowNanos();
-    if (follower != null && !isCoveredByLastReport(head, waitedNanos, nowNanos)) {
+    if (!receivers.isEmpty() && !isCoveredByLastReport(head, waitedNanos, nowNanos)) {
       reportedStartNanos = nowNanos - waitedNanos;
       reportedSession = head;
       reportNanos = nowNanos;
-      follower.sendRequest(
-          new Request.ReportLateAppend(
-              follower.allocateCorrelationId(),
-              logId,
-              head.getAddress(),
-              (int) Math.min(waitedNanos / 1_000_000, Integer.MAX_VALUE),
-              head.isReady(),
-              rejectionMargin < 0));
+      for (EndpointSession receiver : receivers) {
+        receiver.sendRequest(
+            new Request.ReportLateAppend(
+                receiver.allocateCorrelationId(),
+                logId,
+                head.getAddress(),
+                (int) Math.min(waitedNanos / 1_000_000, Integer.MAX_VALUE),
+                head.isReady(),
+                rejectionMargin < 0));
+      }
     }
-    return follower != null;
+    return !receivers.isEmpty();
+  }
+
+  /**
+   * Returns a gateway outside the route that holds a poll, and so can take this client, or null.
+   */
+  private @Nullable EndpointSession findOutsideGateway() {
+    return log.isGatewayRoute()
+            && outsidePoll != null
+            && outsidePoll.isHeld()
+            && !log.getAddresses().contains(outsidePoll.getSession().getAddress())
+        ? outsidePoll.getSession()
+        : null;
+  }
+
+  boolean isOutsidePoll(RoutePoll poll) {
+    return poll.equals(outsidePoll);
   }
 
   /** Behind a gateway all logs of the topic are late together, and the oldest wait suffices. */
@@ -409,10 +429,31 @@ final class RouteWatch {
       hasUsableMember |= !poll.hasFailed();
     }
     // A backlog and an outage of the client's own link are likelier than an outdated route.
-    boolean mayConnect = !hasUsableMember || overdueNanos >= OUTSIDE_HANDSHAKE_FACTOR * lateNanos;
+    // Gateways answer pings whatever their backlog, so a silent spare needs a replacement.
+    boolean mayConnect =
+        !hasUsableMember
+            || overdueNanos >= OUTSIDE_HANDSHAKE_FACTOR * lateNanos
+            || (log.isGatewayRoute() && findWatchingFollower() == null);
     if ((!hasUsableMember && (overdueNanos >= lateNanos || members.isEmpty()))
         || overdueNanos >= OUTSIDE_FACTOR * lateNanos) {
       pollOutsideNode(overdueNanos, lateNanos, mayConnect, nowNanos);
+      reportSilentGateways(overdueNanos, nowNanos);
+    }
+  }
+
+  /** A reader uses either of its gateways, and needs another one only if it reaches neither. */
+  private void reportSilentGateways(long overdueNanos, long nowNanos) {
+    if (isForReads
+        && headAddress != null
+        && findOutsideGateway() != null
+        && (reportedSession == null || nowNanos - reportNanos >= PROBE_INTERVAL_NANOS / 2)
+        && log.getAddresses().stream()
+            .map(pool::getSession)
+            .allMatch(
+                gateway ->
+                    !gateway.isReady()
+                        || gateway.getSilenceNanos(nowNanos) >= PROBE_INTERVAL_NANOS)) {
+      reportHead(pool.getSession(headAddress), log.getLogId(), overdueNanos);
     }
   }
 

@@ -50,12 +50,20 @@ final class HandoverPlanner {
                     || (member.node().acceptsHeadRole()
                         && (!isStarved || Starvation.losesFarLess(member, head))
                         && placement.hasHeadCapacity(member.getId())))
-        .min(ChainPlanner.createHeadRanking(health, placement.getLoads()))
+        .min(
+            Comparator.comparing((ReplicaView member) -> !isProvenTarget(view, member))
+                .thenComparing(ChainPlanner.createHeadRanking(health, placement.getLoads())))
         .map(
             target ->
                 ChainPlanner.planHandover(
                     health, target, "head %s %s".formatted(head.getId(), fault)))
         .orElse(null);
+  }
+
+  /** The clients that do not reach the head may reach only the members that report it. */
+  private static boolean isProvenTarget(ChainView view, ReplicaView member) {
+    return member.getActivity(view.getEpoch()).headFaultReport() == HeadFaultReport.UNREACHABLE
+        && member.node().acceptsHeadRole();
   }
 
   private static @Nullable String findFault(

@@ -8,6 +8,8 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.ClientConnection;
+import io.chainlog.replication.ForwardedStreams;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -135,13 +137,24 @@ public final class ChainMonitor {
     backlog.recordAppend();
   }
 
-  /** One of {@code watcherCount} clients reports that the head does not acknowledge its append. */
+  /**
+   * A client reports that the head does not acknowledge its append.
+   *
+   * @param watcherCount the servers that watch the route if it is one, and otherwise the devices
+   */
   public void recordLateClient(
-      Object connection, Request.ReportLateAppend report, int watcherCount) {
+      ClientConnection connection, Request.ReportLateAppend report, int watcherCount) {
     long waitedNanos = TimeUnit.MILLISECONDS.toNanos(report.waitedMs());
     if (waitedNanos >= LateClients.LATE_NANOS) {
-      lateClients.setWatcherCount(watcherCount);
-      lateClients.recordLateClient(connection, waitedNanos, scheduler.getMonotonicNanos());
+      lateClients.recordLateClient(
+          connection, watcherCount, waitedNanos, scheduler.getMonotonicNanos());
+      ForwardedStreams streams = connection.findForwardedStreams();
+      if (connection.isInternal()
+          && streams != null
+          && streams.isGatewayLink()
+          && !report.isConnected()) {
+        lateClients.recordUnconnectedGateway(waitedNanos, scheduler.getMonotonicNanos());
+      }
       if (report.isRejected()) {
         lateClients.recordRejectedClient(waitedNanos, scheduler.getMonotonicNanos());
       }

@@ -1,6 +1,7 @@
 package io.chainlog.replication.health;
 
 import io.chainlog.cluster.ChainActivity.HeadFaultReport;
+import io.chainlog.replication.ClientConnection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -8,7 +9,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * The evidence of clients against a head, collected at another member. A late client may have a bad
  * link of its own, so a fault report needs many of them, a head that serves no client at all, or a
- * head that rejects a credential which this member accepts.
+ * head that rejects a credential which this member accepts. A server stands for all of its own
+ * clients, so servers are counted apart from devices, and one gateway without a link suffices.
  */
 final class LateClients {
   /** The wait from which a client is late. */
@@ -34,6 +36,9 @@ final class LateClients {
 
   /** Longer than a revocation or a change of keys takes to reach the members that have its file. */
   private static final long REJECTION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The least wait with which one server counts as many clients. */
+  private static final long SINGLE_SERVER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long REPORT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
@@ -79,19 +84,36 @@ final class LateClients {
     }
   }
 
+  /** The late connections of devices, or those of servers. */
+  private static final class LateConnections {
+    /** Until when each connection counts as late. */
+    final Map<Object, Long> endTimes = new HashMap<>();
+
+    int watcherCount;
+
+    /** Whether the only watcher may count as a majority. */
+    boolean acceptsSingleWatcher;
+
+    boolean areMany(long nowNanos) {
+      endTimes.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
+      int lateCount = endTimes.size();
+      return lateCount >= Math.max(MIN_CLIENT_COUNT, watcherCount / WATCHERS_PER_LATE_CLIENT)
+          || ((watcherCount > 1 || acceptsSingleWatcher) && 2 * lateCount > watcherCount);
+    }
+  }
+
   private final CommitTrend trend;
   private final ReconnectStorm storm;
 
-  /** Until when each connection counts as late. */
-  private final Map<Object, Long> lateEndTimes = new HashMap<>();
-
+  private final LateConnections lateDevices = new LateConnections();
+  private final LateConnections lateServers = new LateConnections();
   private final Map<Object, Integer> routeQueryCounts = new HashMap<>();
   private final ReportSeries unservedReports = new ReportSeries();
   private final ReportSeries rejections = new ReportSeries();
+  private final ReportSeries unconnectedGateways = new ReportSeries();
   private long routeQueryStartNanos;
   private boolean hasManyLateClients;
   private long manyLateSinceNanos;
-  private int watcherCount;
 
   LateClients(CommitTrend trend, ReconnectStorm storm, long nowNanos) {
     this.storm = storm;
@@ -99,12 +121,27 @@ final class LateClients {
     routeQueryStartNanos = nowNanos;
   }
 
-  /** {@code client} identifies a connection. */
-  void recordLateClient(Object client, long waitedNanos, long nowNanos) {
+  void recordLateClient(
+      ClientConnection client, int watcherCount, long waitedNanos, long nowNanos) {
+    boolean isServer = client.isInternal();
+    LateConnections late = isServer ? lateServers : lateDevices;
+    late.watcherCount = watcherCount;
+    late.acceptsSingleWatcher = isServer && waitedNanos >= SINGLE_SERVER_NANOS;
+    recordWait(late, client, waitedNanos, nowNanos);
+  }
+
+  /** The gateway repeats its report twice a second, and has already confirmed the silence. */
+  void recordUnconnectedGateway(long waitedNanos, long nowNanos) {
+    if (waitedNanos >= SINGLE_SERVER_NANOS) {
+      unconnectedGateways.recordReport(/* waitedNanos= */ 0, nowNanos);
+    }
+  }
+
+  private void recordWait(LateConnections late, Object client, long waitedNanos, long nowNanos) {
     unservedReports.recordReport(waitedNanos, nowNanos);
     if (trend.isFalling() || waitedNanos >= CONFIRMATION_NANOS) {
       // One round of reports must expire before it is confirmed.
-      lateEndTimes.put(client, nowNanos + Math.min(2 * waitedNanos, CONFIRMATION_NANOS / 2));
+      late.endTimes.put(client, nowNanos + Math.min(2 * waitedNanos, CONFIRMATION_NANOS / 2));
     }
   }
 
@@ -114,7 +151,7 @@ final class LateClients {
 
   void recordRouteQuery(Object client, long nowNanos) {
     if (routeQueryCounts.merge(client, 1, Integer::sum) >= LATE_ROUTE_QUERY_COUNT) {
-      recordLateClient(client, CONFIRMATION_NANOS, nowNanos);
+      recordWait(lateDevices, client, CONFIRMATION_NANOS, nowNanos);
     }
   }
 
@@ -124,10 +161,11 @@ final class LateClients {
   }
 
   void clearEvidence() {
-    lateEndTimes.clear();
+    clearLateConnections();
     routeQueryCounts.clear();
     unservedReports.isActive = false;
     rejections.isActive = false;
+    unconnectedGateways.isActive = false;
   }
 
   /**
@@ -136,10 +174,11 @@ final class LateClients {
    * good.
    */
   void suspendEvidence(long nowNanos) {
-    lateEndTimes.clear();
+    clearLateConnections();
     routeQueryCounts.clear();
     unservedReports.requireReportFrom(nowNanos + ACTIVATION_NANOS);
     rejections.requireReportFrom(nowNanos + ACTIVATION_NANOS);
+    unconnectedGateways.requireReportFrom(nowNanos);
   }
 
   /**
@@ -147,18 +186,14 @@ final class LateClients {
    * evidence, an intermittent fault of another member would protect an unreachable head.
    */
   void discountChainDelay(long delayNanos) {
-    lateEndTimes.clear();
+    clearLateConnections();
     unservedReports.firstNanos += delayNanos;
   }
 
-  void setWatcherCount(int count) {
-    watcherCount = count;
-  }
-
   HeadFaultReport updateFaultReport(long nowNanos) {
-    lateEndTimes.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
     manyLateSinceNanos = hasManyLateClients ? manyLateSinceNanos : nowNanos;
-    boolean areManyLate = isManyClients(lateEndTimes.size());
+    boolean areDevicesLate = lateDevices.areMany(nowNanos);
+    boolean areManyLate = lateServers.areMany(nowNanos) || areDevicesLate;
     if (areManyLate) {
       storm.recordLateClients(nowNanos);
     }
@@ -169,7 +204,8 @@ final class LateClients {
       routeQueryStartNanos = nowNanos;
     }
     if (unservedReports.hasLasted(isStorm ? STORM_CONFIRMATION_NANOS : CONFIRMATION_NANOS, nowNanos)
-        || rejections.hasLasted(REJECTION_NANOS, nowNanos)) {
+        || rejections.hasLasted(REJECTION_NANOS, nowNanos)
+        || unconnectedGateways.hasLasted(/* durationNanos= */ 0, nowNanos)) {
       return HeadFaultReport.UNREACHABLE;
     }
     return hasManyLateClients && nowNanos - manyLateSinceNanos >= CONFIRMATION_NANOS
@@ -177,9 +213,8 @@ final class LateClients {
         : HeadFaultReport.NONE;
   }
 
-  /** A few gateways may be all of a log's clients. */
-  private boolean isManyClients(int lateCount) {
-    return lateCount >= Math.max(MIN_CLIENT_COUNT, watcherCount / WATCHERS_PER_LATE_CLIENT)
-        || (watcherCount > 1 && 2 * lateCount > watcherCount);
+  private void clearLateConnections() {
+    lateDevices.endTimes.clear();
+    lateServers.endTimes.clear();
   }
 }

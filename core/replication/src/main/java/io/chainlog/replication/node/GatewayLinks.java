@@ -35,6 +35,7 @@ final class GatewayLinks {
       streams.setRelayedPrincipal(declaration.credentialId());
     } else {
       links.add(connection);
+      streams.markGatewayLink();
       connection.sendResponse(
           new Response.QueryResult(
               request.correlationId(), ForwardedStreams.computeCreditBytes(limits, links.size())));

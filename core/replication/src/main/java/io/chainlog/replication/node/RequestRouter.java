@@ -89,7 +89,10 @@ final class RequestRouter {
         routeWatchers.handleLateAppend(connection, report);
         Replica replica = replicaFinder.apply(report.logId());
         if (replica != null) {
-          replica.handleLateAppend(connection, report, routeWatchers.countWatchers(report.logId()));
+          replica.handleLateAppend(
+              connection,
+              report,
+              routeWatchers.countWatchers(report.logId(), connection.isInternal()));
         }
       }
       case Request.DeclareStream declaration -> {

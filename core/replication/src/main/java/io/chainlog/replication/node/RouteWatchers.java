@@ -58,6 +58,7 @@ public final class RouteWatchers {
     final ReplaceableTimer pacingTimer =
         new ReplaceableTimer(scheduler, () -> sendPacedAnswers(this));
     LogRoute route;
+    int internalCount;
     long nextSequence;
     long dueSequence;
     long lastPacingNanos;
@@ -91,10 +92,15 @@ public final class RouteWatchers {
     this.isHeadOfLog = isHeadOfLog;
   }
 
-  /** Returns how many connections have a poll of the log at this node. */
-  public int countWatchers(int logId) {
+  /** Returns how many servers, or how many other clients, have a poll of the log at this node. */
+  public int countWatchers(int logId, boolean areInternal) {
     LogWatchers watchers = watchersByLogId.get(logId);
-    return watchers == null ? 0 : watchers.urgentPolls.size() + watchers.pacedPolls.size();
+    if (watchers == null) {
+      return 0;
+    }
+    return areInternal
+        ? watchers.internalCount
+        : watchers.urgentPolls.size() + watchers.pacedPolls.size() - watchers.internalCount;
   }
 
   /** Handles a poll of a log that is in the chain table. */
@@ -119,6 +125,7 @@ public final class RouteWatchers {
         watchers.pacedPolls.put(connection, new PacedPoll(poll, watchers.nextSequence++));
       }
       watcherCount++;
+      watchers.internalCount += connection.isInternal() ? 1 : 0;
       watchedLogs.computeIfAbsent(connection, _ -> HashSet.newHashSet(1)).add(watchers);
     }
   }
@@ -248,6 +255,7 @@ public final class RouteWatchers {
     if (poll != null) {
       watchers.reportExpiryTimes.remove(connection);
       watcherCount--;
+      watchers.internalCount -= connection.isInternal() ? 1 : 0;
       Set<LogWatchers> logs = watchedLogs.get(connection);
       if (logs != null) {
         logs.remove(watchers);

@@ -37,6 +37,7 @@ public final class TableFollower {
   private long clusterId;
   private long leadershipId;
   private boolean listed;
+  private String fault = "";
 
   public TableFollower(
       GatewayDescriptor descriptor,
@@ -61,6 +62,14 @@ public final class TableFollower {
   public void setListed(boolean isListed) {
     listed = isListed;
     poller.requestUrgentPoll();
+  }
+
+  /** The gateway stays out of the table while {@code nextFault} is not empty. */
+  public void setFault(String nextFault) {
+    if (!fault.equals(nextFault)) {
+      fault = nextFault;
+      poller.requestUrgentPoll();
+    }
   }
 
   /** Returns whether the table has this process. */
@@ -146,7 +155,7 @@ public final class TableFollower {
             descriptor,
             sequence,
             new TableStamp(table.getVersion(), leadershipId),
-            listed,
+            listed && fault.isEmpty(),
             VersionRange.THIS_RELEASE);
     addresses.forEach(address -> driver.sendPoll(address, poll));
   }

@@ -36,7 +36,7 @@ final class RouteWatchersTest implements Scheduler {
     assertThat(timers).isEmpty();
     changeRoute(3, "b", "d");
     assertThat(responses).hasSize(21).endsWith(new Response.Route(1, route));
-    assertThat(watchers.countWatchers(0)).isZero();
+    assertThat(watchers.countWatchers(0, /* areInternal= */ false)).isZero();
   }
 
   @Test
@@ -53,7 +53,7 @@ final class RouteWatchersTest implements Scheduler {
     assertThat(responses)
         .hasSize(100_000)
         .allMatch(new Response.Refused(1, ErrorCode.UNKNOWN_TOPIC, "deleted", null)::equals);
-    assertThat(watchers.countWatchers(0)).isEqualTo(1);
+    assertThat(watchers.countWatchers(0, /* areInternal= */ false)).isEqualTo(1);
   }
 
   @Test
@@ -131,7 +131,7 @@ final class RouteWatchersTest implements Scheduler {
     var connection = new RecordingConnection();
     watchers.addWatcher(connection, new Request.WatchRoute(1, 0, 1, 3, false));
     watchers.addWatcher(connection, new Request.WatchRoute(2, 0, 1, 3, false));
-    assertThat(watchers.countWatchers(0)).isEqualTo(1);
+    assertThat(watchers.countWatchers(0, /* areInternal= */ false)).isEqualTo(1);
 
     watchers.handleClientClose(connection);
     changeRoute(2, "b", "c");

@@ -26,9 +26,12 @@ public final class ChainConfirmation {
   /**
    * Returns whether this node's replicas pass the read barrier. They do while the controllers are
    * down, and not if the node is cut off and its chains have replaced it. A gateway asks any
-   * member.
+   * member, unless it has found that the controllers run and have removed it from the list.
    */
   public static CompletableFuture<Boolean> confirmChains(ClusterAccess cluster, ClusterView view) {
+    if (view.isOnGateway() && view.findLocalBroker() == null) {
+      return CompletableFuture.completedFuture(false);
+    }
     var queries = new ArrayList<CompletableFuture<LogRange>>();
     for (TopicDescriptor topic : view.getTopics().stream().sorted(TOPIC_ORDER).toList()) {
       for (int index = 0; index < topic.logIds().size(); index++) {

@@ -26,6 +26,13 @@ public interface ClientBackend {
 
   void handleClientClose(ClientConnection client);
 
+  /**
+   * Returns whether a report of lateness can move only its sender, so that a reader may send it.
+   */
+  default boolean acceptsReportsOfReaders() {
+    return false;
+  }
+
   /** Follows each group of inputs, if the core runs on the client loop. */
   default void flushOutput() {}
 

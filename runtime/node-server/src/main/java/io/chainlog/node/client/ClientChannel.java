@@ -94,6 +94,11 @@ final class ClientChannel implements ClientConnection {
   }
 
   @Override
+  public boolean isInternal() {
+    return session.isInternal();
+  }
+
+  @Override
   public DeclaredEpochs getDeclaredEpochs() {
     return declaredEpochs;
   }

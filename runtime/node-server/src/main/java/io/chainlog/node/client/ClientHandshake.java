@@ -158,7 +158,8 @@ final class ClientHandshake extends ByteToMessageDecoder {
             port.role() == CertificateRole.GATEWAY
                 ? hello.options().selectGatewayOptions()
                 : hello.options().selectKnownOptions(),
-            port.maxPayloadBytes());
+            port.maxPayloadBytes(),
+            isInternal);
     finishHandshake();
     successHandler.accept(
         session,

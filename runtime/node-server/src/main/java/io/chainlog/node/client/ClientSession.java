@@ -8,6 +8,7 @@ import io.chainlog.transport.security.Credential;
  *
  * @param keyGeneration that of the credential keys before {@code token} was verified
  * @param topicGeneration the generation in which the client resolves its log ids
+ * @param isInternal whether the connection is to the peer port
  */
 public record ClientSession(
     String token,
@@ -15,7 +16,8 @@ public record ClientSession(
     int keyGeneration,
     long topicGeneration,
     ProtocolOptions options,
-    int maxPayloadBytes) {
+    int maxPayloadBytes,
+    boolean isInternal) {
   String formatGenerationChange() {
     return "topicGeneration=%d has ended; reconnect and resolve each topic again"
         .formatted(topicGeneration);

@@ -166,6 +166,8 @@ final class RequestDispatcher {
           authorizeTopic(refuser, topic.name(), permissions::coversTopic);
       case Request.GetRoute route -> authorizeLog(refuser, route.logId(), permissions::coversTopic);
       case Request.WatchRoute poll -> authorizeLog(refuser, poll.logId(), permissions::coversTopic);
+      case Request.ReportLateAppend report when core.acceptsReportsOfReaders() ->
+          authorizeLog(refuser, report.logId(), permissions::coversTopic);
       case Request.ReportLateAppend report ->
           authorizeLog(
               refuser, report.logId(), topic -> permissions.allowsAction(Action.APPEND, topic));

@@ -41,7 +41,8 @@ class ClientLoopTest {
   private static final int READ_TIMEOUT_MS = 60_000;
 
   private static final ClientSession SESSION =
-      new ClientSession("", Credential.UNRESTRICTED, 0, 0, ProtocolOptions.ALL, 1 << 20);
+      new ClientSession(
+          "", Credential.UNRESTRICTED, 0, 0, ProtocolOptions.ALL, 1 << 20, /* isInternal= */ false);
 
   private static final long NODE_LIMIT_BYTES = 1 << 30;
 

@@ -163,6 +163,11 @@ public final class ClientLink implements ClientConnection, SimulatedConnection {
   }
 
   @Override
+  public boolean isInternal() {
+    return forwardedStreams != null;
+  }
+
+  @Override
   public AppendLoad getAppendLoad() {
     return appendLoad;
   }

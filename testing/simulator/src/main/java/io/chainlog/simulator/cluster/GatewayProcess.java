@@ -60,6 +60,7 @@ public final class GatewayProcess implements TableFollower.Driver {
                 this::openLink,
                 cluster.getGatewayHeldBytes(),
                 cluster.getGatewayCoalescingRate()));
+    core.setConditionListener(condition -> follower.setFault(condition.fault()));
     runtime.setFlushHandler(this::flushOutput);
     runtime.schedule(
         0,

@@ -16,7 +16,7 @@ final class GatewayFaults {
     ISOLATION,
     ISOLATION_FROM_ONE_MACHINE,
     ISOLATION_FROM_CONTROLLERS,
-    ISOLATION_FROM_NODES
+    LINK_FAULT
   }
 
   private final SimulatedCluster cluster;
@@ -40,7 +40,7 @@ final class GatewayFaults {
   void injectFault() {
     SimulatedGateway gateway = loop.drawElement(cluster.getGateways());
     String name = gateway.getName();
-    Kind kind = loop.drawElement(List.of(Kind.values()));
+    Kind kind = loop.drawChance(0.3) ? Kind.LINK_FAULT : loop.drawElement(List.of(Kind.values()));
     loop.writeTrace(() -> "FAULT " + kind + " of " + name);
     switch (kind) {
       case CRASH -> timeline.injectTemporarily(gateway::crashProcess, gateway::startProcess);
@@ -60,8 +60,12 @@ final class GatewayFaults {
             loop.drawChance(0.5) ? Network.matchLink(name, other) : Network.matchLink(other, name));
       }
       case ISOLATION_FROM_CONTROLLERS -> partitions.isolateFromControllers(name);
-      case ISOLATION_FROM_NODES ->
-          partitions.applyRule((from, to, _) -> from.equals(name) && SimulatedCluster.isNode(to));
+      case LINK_FAULT -> {
+        GatewayLinkFault fault = loop.drawElement(List.of(GatewayLinkFault.values()));
+        String node = targets.drawNode().getName();
+        loop.writeTrace(() -> "FAULT " + fault + " with " + node);
+        partitions.applyRule(fault.createRule(name, node));
+      }
     }
   }
 }

@@ -29,11 +29,17 @@ public final class ClientMachine {
   private long controlRequestCount;
 
   public ClientMachine(SimulatedCluster cluster, String name, Duration appendTimeout) {
+    this(cluster, name, appendTimeout, /* usesGateways= */ true);
+  }
+
+  /** Its bootstrap addresses are the gateways if {@code usesGateways} and the cluster has any. */
+  public ClientMachine(
+      SimulatedCluster cluster, String name, Duration appendTimeout, boolean usesGateways) {
     this.cluster = cluster;
     this.name = name;
     var loop = cluster.getLoop();
     String bootstrap =
-        (cluster.getGateways().isEmpty()
+        (!usesGateways || cluster.getGateways().isEmpty()
                 ? cluster.getNodes().stream().map(SimulatedNode::getName)
                 : cluster.getGateways().stream().map(SimulatedGateway::getName))
             .map(SimulatedCluster::formatAddress)

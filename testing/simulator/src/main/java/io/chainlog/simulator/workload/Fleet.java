@@ -91,6 +91,10 @@ public final class Fleet {
     submitAppend(devices.get(index));
   }
 
+  public void submitAppend(int deviceIndex) {
+    submitAppend(devices.get(deviceIndex));
+  }
+
   /** From now on, breaks the connections of one random device at each interval. */
   public void startReconnects(long intervalMs) {
     loop.drawElement(machines).resetAllConnections();

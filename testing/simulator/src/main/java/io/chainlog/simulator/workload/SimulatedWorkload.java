@@ -33,7 +33,9 @@ public final class SimulatedWorkload {
           loop.drawChance(0.3)
               ? Duration.ofMillis(loop.drawLogUniform(50, 2_000))
               : ClientOptions.UNLIMITED_TIMEOUT;
-      machines.add(new ClientMachine(cluster, "client" + index, appendTimeout));
+      // Beside the gateways' devices, a second machine may use the nodes directly.
+      boolean isDirect = index > 1 && !cluster.getGateways().isEmpty() && loop.drawChance(0.6);
+      machines.add(new ClientMachine(cluster, "client" + index, appendTimeout, !isDirect));
     }
     for (int index = logCount + random.nextInt(2); index > 0; index--) {
       devices.add(
