@@ -279,6 +279,9 @@ final class Leadership {
         var builder =
             new StatusBuilder(
                 state, reconciler.getObserver(), guard, clock, requestCounts, afterSequence, nowMs);
+        if (gateways != null) {
+          builder.addWarnings(gateways.listWarnings(builder::isNodeRunning, nowMs));
+        }
         List<ControllerStatus> controllers = environment.getControllers();
         environment.runInBackground(
             () -> callback.accept(new AdminResponse.Status(builder.buildStatus(controllers))));
@@ -499,6 +502,7 @@ final class Leadership {
       }
       if (gateways != null) {
         submitIfIdle(gateways.planChanges(nowMs), nowMs);
+        reconciler.getObserver().setUnreachedNodeIds(gateways.listUnreachedNodeIds());
       }
       delayedCalls.runDueActions(nowMs);
       if (clock.getEstimate().hostCount() > 0) {

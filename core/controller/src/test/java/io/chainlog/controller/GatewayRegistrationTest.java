@@ -62,7 +62,14 @@ class GatewayRegistrationTest {
         cluster.core.handleGatewayPoll(
             this,
             new GatewayPoll(
-                clusterId, descriptor, ++sequence, stamp, listed, VersionRange.THIS_RELEASE));
+                clusterId,
+                descriptor,
+                ++sequence,
+                stamp,
+                listed,
+                VersionRange.THIS_RELEASE,
+                "",
+                List.of()));
       }
       cluster.scheduler.scheduleMs(100, this::sendPoll);
     }

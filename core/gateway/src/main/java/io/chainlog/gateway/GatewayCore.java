@@ -166,7 +166,7 @@ public final class GatewayCore {
     int correlationId = request.correlationId();
     switch (request) {
       case Request.Ping _ -> device.sendResponse(new Response.Pong(correlationId));
-      case Request.GetTopic query when isTopicCurrent(query.name()) -> answerTopic(device, query);
+      case Request.GetTopic query when isTopicCurrent(query.name()) -> confirmTopic(device, query);
       // The topic may be newer than this gateway's table, and UNKNOWN_TOPIC is final.
       case Request.GetTopic query ->
           awaitTable(device, correlationId, () -> answerTopic(device, query));
@@ -246,6 +246,18 @@ public final class GatewayCore {
         && topic.logIds().stream()
             .map(logs::get)
             .noneMatch(log -> log != null && log.getChain().isReportedDeleted());
+  }
+
+  /**
+   * A topic's name is free once the nodes know of its deletion, which this table may not show. So a
+   * node must still have the topic's first log, or else the controllers must confirm the table.
+   */
+  private void confirmTopic(ClientConnection device, Request.GetTopic query) {
+    int logId = Objects.requireNonNull(table.findTopic(query.name())).logIds().getFirst();
+    nodes.confirmLog(
+        logId,
+        () -> answerTopic(device, query),
+        () -> awaitTable(device, query.correlationId(), () -> answerTopic(device, query)));
   }
 
   private void answerTopic(ClientConnection device, Request.GetTopic query) {

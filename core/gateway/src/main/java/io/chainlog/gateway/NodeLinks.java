@@ -5,17 +5,23 @@ import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.LogRoute;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a link to every member and standby, so that a failover needs no handshake. */
 final class NodeLinks {
+  private static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
   private final GatewayContext context;
   private final Runnable stateListener;
 
@@ -125,6 +131,32 @@ final class NodeLinks {
   @Nullable NodeLink drawResponsiveMember() {
     List<NodeLink> links = getMembership().links().stream().filter(NodeLink::isResponsive).toList();
     return links.isEmpty() ? null : links.get(context.environment.random().nextInt(links.size()));
+  }
+
+  /** Runs one action: {@code successAction} if a member's table has the log within the timeout. */
+  void confirmLog(int logId, Runnable successAction, Runnable failureAction) {
+    NodeLink member = drawResponsiveMember();
+    if (member == null) {
+      failureAction.run();
+      return;
+    }
+    Uplink link = member.getAppendLink();
+    var isAnswered = new AtomicBoolean();
+    int correlationId =
+        link.sendQuery(
+            id -> new Request.GetRoute(id, logId),
+            response -> {
+              isAnswered.set(true);
+              (response instanceof Response.Route ? successAction : failureAction).run();
+            });
+    context.scheduler.schedule(
+        CONFIRMATION_TIMEOUT_NANOS,
+        () -> {
+          if (!isAnswered.get()) {
+            link.removeHandler(correlationId);
+            failureAction.run();
+          }
+        });
   }
 
   List<LogRoute> listRoutesWithUnreachedHead() {

@@ -26,7 +26,12 @@ final class ReadRelay {
 
   private static final class DeviceReads {
     final Map<Integer, RelayedRead> readsByCorrelationId = new HashMap<>();
+    final DeviceDownlink downlink;
     int pageCount;
+
+    DeviceReads(ClientConnection device) {
+      downlink = new DeviceDownlink(device);
+    }
   }
 
   private final GatewayContext context;
@@ -35,8 +40,11 @@ final class ReadRelay {
   private final Map<ClientConnection, DeviceReads> readsByDevice = new HashMap<>();
   private final Set<RelayedRead> reads = new LinkedHashSet<>();
 
-  /** The reads that wait for a member, and the subscriptions that wait for their device. */
+  /** The reads that wait for a member. */
   private final Set<RelayedRead> waitingReads = new LinkedHashSet<>();
+
+  /** Those with a subscription that waits for its turn. */
+  private final Set<DeviceDownlink> busyDownlinks = new LinkedHashSet<>();
 
   ReadRelay(GatewayContext context, NodeLinks nodes) {
     this.context = context;
@@ -47,20 +55,15 @@ final class ReadRelay {
   void startRead(ClientConnection device, Request.LogRequest request, LogChain chain) {
     // A repeated correlation id replaces its request, so that none stays without an owner.
     cancelRead(device, request.correlationId());
-    DeviceReads deviceReads = readsByDevice.computeIfAbsent(device, _ -> new DeviceReads());
+    DeviceReads deviceReads = readsByDevice.computeIfAbsent(device, DeviceReads::new);
     boolean isPage = request instanceof Request.Read;
     if (reads.size() >= MAX_READ_COUNT
         || deviceReads.readsByCorrelationId.size() >= MAX_DEVICE_READ_COUNT
         || (isPage && (deviceReads.pageCount >= MAX_DEVICE_PAGE_COUNT || !device.isWritable()))) {
-      device.sendResponse(
-          new Response.Refused(
-              request.correlationId(),
-              ErrorCode.OVERLOADED,
-              context.formatMessage("has too many unanswered reads"),
-              null));
+      device.sendResponse(createOverloadRefusal(request));
       return;
     }
-    var read = new RelayedRead(this, device, request, chain);
+    var read = new RelayedRead(this, device, deviceReads.downlink, request, chain);
     deviceReads.readsByCorrelationId.put(request.correlationId(), read);
     deviceReads.pageCount += isPage ? 1 : 0;
     reads.add(read);
@@ -68,6 +71,18 @@ final class ReadRelay {
       nodes.enableReads();
     }
     moveRead(read);
+  }
+
+  long getNowNanos() {
+    return context.getNowNanos();
+  }
+
+  Response createOverloadRefusal(Request request) {
+    return new Response.Refused(
+        request.correlationId(),
+        ErrorCode.OVERLOADED,
+        context.formatMessage("has too many unanswered reads"),
+        null);
   }
 
   void handleCredit(ClientConnection device, Request.GrantCredit grant) {
@@ -79,8 +94,30 @@ final class ReadRelay {
   }
 
   void grantCredit(RelayedRead subscription) {
-    if (!subscription.grantCredit()) {
-      waitingReads.add(subscription);
+    if (subscription.needsCredit()) {
+      subscription.downlink.queueSubscription(subscription);
+    }
+    startTurns(subscription.downlink);
+  }
+
+  /** The subscription leaves its member, and continues at its next offset in its turn. */
+  void queueSubscription(RelayedRead subscription) {
+    subscription.cancelAttempt();
+    subscription.downlink.queueSubscription(subscription);
+    startTurns(subscription.downlink);
+  }
+
+  private void startTurns(DeviceDownlink downlink) {
+    RelayedRead next;
+    while ((next = downlink.startNextTurn(context.getNowNanos())) != null) {
+      if (!next.isSent()) {
+        moveRead(next);
+      } else if (next.needsCredit()) {
+        next.grantCredit();
+      }
+    }
+    if (downlink.hasWaitingSubscription()) {
+      busyDownlinks.add(downlink);
     }
   }
 
@@ -103,6 +140,7 @@ final class ReadRelay {
     read.cancelAttempt();
     reads.remove(read);
     waitingReads.remove(read);
+    read.downlink.removeSubscription(read);
     DeviceReads deviceReads = Objects.requireNonNull(readsByDevice.get(read.device));
     deviceReads.readsByCorrelationId.remove(read.request.correlationId());
     deviceReads.pageCount -= read.request instanceof Request.Read ? 1 : 0;
@@ -112,7 +150,9 @@ final class ReadRelay {
   void followRoutes() {
     for (RelayedRead read : reads) {
       if (!read.isAtRouteMember()) {
-        if (!read.isSent() && waitingReads.contains(read)) {
+        if (read.downlink.isWaiting(read)) {
+          read.cancelAttempt();
+        } else if (!read.isSent() && waitingReads.contains(read)) {
           sendToMember(read);
         } else {
           moveRead(read);
@@ -126,13 +166,18 @@ final class ReadRelay {
   }
 
   void handleTick(long nowNanos) {
+    if (!busyDownlinks.isEmpty()) {
+      List<DeviceDownlink> downlinks = List.copyOf(busyDownlinks);
+      busyDownlinks.clear();
+      downlinks.forEach(this::startTurns);
+    }
     if (waitingReads.isEmpty()) {
       return;
     }
     for (RelayedRead read : List.copyOf(waitingReads)) {
-      if (read.isSent() ? read.grantCredit() : sendToMember(read)) {
+      if (read.isSent() || read.downlink.isWaiting(read) || sendToMember(read)) {
         waitingReads.remove(read);
-      } else if (!read.isSent() && nowNanos - read.waitStartNanos > MAX_WAIT_NANOS) {
+      } else if (nowNanos - read.waitStartNanos > MAX_WAIT_NANOS) {
         failRead(
             read,
             ErrorCode.UNAVAILABLE,

@@ -6,6 +6,7 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.ClientConnection;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ final class RelayedRead implements Consumer<Response> {
   private static final int MAX_MEMBER_CREDIT_BYTES = 1 << 20;
 
   final ClientConnection device;
+  final DeviceDownlink downlink;
   final Request.LogRequest request;
   final LogChain chain;
 
@@ -34,8 +36,16 @@ final class RelayedRead implements Consumer<Response> {
   private long deviceCreditBytes;
   private long memberCreditBytes;
 
+  /** The size of the last response with entries. */
+  private long lastEntryBytes;
+
   RelayedRead(
-      ReadRelay relay, ClientConnection device, Request.LogRequest request, LogChain chain) {
+      ReadRelay relay,
+      ClientConnection device,
+      DeviceDownlink downlink,
+      Request.LogRequest request,
+      LogChain chain) {
+    this.downlink = downlink;
     this.relay = relay;
     this.device = device;
     this.request = request;
@@ -118,20 +128,28 @@ final class RelayedRead implements Consumer<Response> {
     deviceCreditBytes += byteCount;
   }
 
-  /** Passes the device's credit on, and returns false if that must wait until it reads. */
-  boolean grantCredit() {
+  boolean needsCredit() {
     long targetBytes = Math.min(deviceCreditBytes, MAX_MEMBER_CREDIT_BYTES);
-    if (member == null || !isSent() || targetBytes <= 0 || memberCreditBytes > targetBytes / 2) {
-      return true;
-    }
-    if (!device.isWritable()) {
-      return false;
-    }
+    return isSent() && targetBytes > 0 && memberCreditBytes <= targetBytes / 2;
+  }
+
+  /** Returns whether it has used all its credit, or has lost entries that it must read again. */
+  boolean isBehind() {
+    return !isSent() || memberCreditBytes <= 0;
+  }
+
+  /** Returns what the member sends for full credit, if the subscription is behind. */
+  long estimateReplayBytes() {
+    return Math.max(lastEntryBytes, Math.min(deviceCreditBytes, MAX_MEMBER_CREDIT_BYTES));
+  }
+
+  /** Passes the device's credit on. */
+  void grantCredit() {
+    long targetBytes = Math.min(deviceCreditBytes, MAX_MEMBER_CREDIT_BYTES);
     int grantedBytes = (int) (targetBytes - memberCreditBytes);
     memberCreditBytes = targetBytes;
-    selectLink(member)
+    selectLink(Objects.requireNonNull(member))
         .sendRequest(new Request.GrantCredit(attemptId, request.logId(), grantedBytes));
-    return true;
   }
 
   @Override
@@ -146,13 +164,24 @@ final class RelayedRead implements Consumer<Response> {
       relay.localMembers.recordRefusal(member);
     }
     relay.removeRead(this);
-    device.sendResponse(createAnswer(response));
+    device.sendResponse(
+        response instanceof Response.Entries page
+                && !downlink.admitEntries(RecordBatch.countBytes(page.batches()))
+            ? relay.createOverloadRefusal(request)
+            : createAnswer(response));
     chain.learnRoute(response);
   }
 
   private void relayEntries(Response.Entries entries) {
+    long byteCount = RecordBatch.countBytes(entries.batches());
+    downlink.recordResponse(this, byteCount, relay.getNowNanos());
     if (!entries.batches().isEmpty()) {
-      long byteCount = RecordBatch.countBytes(entries.batches());
+      lastEntryBytes = byteCount;
+      if (!downlink.admitEntries(byteCount)) {
+        downlink.removeSubscription(this);
+        relay.queueSubscription(this);
+        return;
+      }
       deviceCreditBytes -= byteCount;
       memberCreditBytes -= byteCount;
       nextOffset = entries.batches().getLast().getEndOffset();

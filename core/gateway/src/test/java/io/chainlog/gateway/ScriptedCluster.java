@@ -8,12 +8,16 @@ import io.chainlog.cluster.RepairOrders;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.ForwardedStreams;
 import io.chainlog.testkit.ManualScheduler;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 
@@ -24,6 +28,11 @@ final class ScriptedCluster {
   final ManualScheduler scheduler = new ManualScheduler();
   final GatewayCore core;
   final List<ScriptedLink> links = new ArrayList<>();
+
+  /** The content of every log, with one entry in each batch. */
+  final List<RecordBatch> batches = new ArrayList<>();
+
+  int sentBatchCount;
 
   private final int nodeCount;
   private final int logCount;
@@ -116,6 +125,15 @@ final class ScriptedCluster {
     return link;
   }
 
+  private static final class ScriptedSubscription {
+    int nextOffset;
+    long creditBytes;
+
+    ScriptedSubscription(long fromOffset) {
+      nextOffset = (int) fromOffset;
+    }
+  }
+
   final class ScriptedLink implements Link {
     final String address;
     final LinkListener listener;
@@ -128,6 +146,7 @@ final class ScriptedCluster {
     boolean isClosed;
 
     private final List<Request> buffered = new ArrayList<>();
+    private final Map<Integer, ScriptedSubscription> subscriptions = new HashMap<>();
 
     ScriptedLink(String address, LinkListener listener) {
       this.address = address;
@@ -151,6 +170,13 @@ final class ScriptedCluster {
               answerLater(
                   new Response.QueryResult(
                       query.correlationId(), ForwardedStreams.MIN_CREDIT_BYTES));
+          case Request.Subscribe subscribe -> {
+            subscriptions.put(
+                subscribe.correlationId(), new ScriptedSubscription(subscribe.fromOffset()));
+            sendBatches(subscribe.correlationId(), subscribe.creditBytes());
+          }
+          case Request.GrantCredit grant -> sendBatches(grant.correlationId(), grant.creditBytes());
+          case Request.Unsubscribe end -> subscriptions.remove(end.correlationId());
           default -> {}
         }
       }
@@ -169,6 +195,18 @@ final class ScriptedCluster {
                 append.correlationId(), EntryFormat.getRequestId(append.entry(), 0), 0));
       }
       appends.clear();
+    }
+
+    /** As a node does, it sends a whole batch for any positive credit. */
+    private void sendBatches(int correlationId, int creditBytes) {
+      ScriptedSubscription subscription = Objects.requireNonNull(subscriptions.get(correlationId));
+      subscription.creditBytes += creditBytes;
+      while (subscription.creditBytes > 0 && subscription.nextOffset < batches.size()) {
+        RecordBatch batch = batches.get(subscription.nextOffset++);
+        subscription.creditBytes -= batch.getByteCount();
+        sentBatchCount++;
+        answerLater(new Response.Entries(correlationId, List.of(batch), -1));
+      }
     }
 
     private void answerLater(Response response) {

@@ -1,26 +1,26 @@
 package io.chainlog.gatewayserver;
 
 import io.chainlog.cluster.NodeDescriptor;
-import io.chainlog.cluster.NodeIdentity;
-import io.chainlog.cluster.peer.PeerHandshake;
 import io.chainlog.node.client.ClientPort;
 import io.chainlog.node.runtime.NodeLoop;
-import io.chainlog.platform.EventLoops;
 import io.chainlog.replication.ChainTable;
-import io.chainlog.transport.FrameDecoder;
-import io.chainlog.transport.HostPort;
 import io.chainlog.transport.security.CredentialVerdict;
+import io.chainlog.transport.security.KeyInquiry;
 import io.chainlog.transport.security.RemoteCredentials;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Has one node verify a gateway's tokens, and takes another when it is slow. */
+/** Has one node verify a gateway's tokens, and takes another when it is slow or outdated. */
 final class CredentialLink {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CredentialLink.class);
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** A new connection waits this long for its verdict while the node is paused. */
@@ -29,13 +29,19 @@ final class CredentialLink {
   private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int TICKS_PER_EXPIRY = 10;
 
+  /** With the verifier, they make a majority of three. */
+  private static final int WITNESS_COUNT = 2;
+
+  /** Shorter than a caller waits for its verdict. */
+  private static final long INQUIRY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
   private final ClientPort port;
   private final NodeLoop loop;
   private final ChainTable table;
   private final RemoteCredentials credentials;
   private int nodeIndex = ThreadLocalRandom.current().nextInt();
-  private @Nullable Channel channel;
-  private boolean isAccepted;
+  private @Nullable VerifierConnection verifier;
+  private String verifierNodeId = "";
   private boolean isProbePending;
   private long progressNanos;
 
@@ -43,6 +49,14 @@ final class CredentialLink {
   private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
   private long tickCount;
+
+  /** The verifier's refusals for an unknown key that wait for the next inquiry. */
+  private final List<CredentialVerdict> unconfirmedRefusals = new ArrayList<>();
+
+  private final List<VerifierConnection> witnesses = new ArrayList<>();
+  private @Nullable KeyInquiry inquiry;
+  private long inquiryStartNanos;
+  private int missingAnswerCount;
 
   /** All methods run on {@code loop}, which owns {@code table}. */
   CredentialLink(ClientPort port, NodeLoop loop, ChainTable table, RemoteCredentials credentials) {
@@ -53,7 +67,7 @@ final class CredentialLink {
   }
 
   boolean isConnected() {
-    return isAccepted && channel != null && channel.isOpen();
+    return verifier != null && verifier.isAccepted() && verifier.isOpen();
   }
 
   void handleTick() {
@@ -61,87 +75,144 @@ final class CredentialLink {
     if (++tickCount % TICKS_PER_EXPIRY == 0) {
       credentials.removeExpiredTokens();
     }
-    if (channel == null || !channel.isOpen()) {
+    if (verifier == null || !verifier.isOpen()) {
       connectNextNode();
-    } else if (isAccepted && !isProbePending) {
-      isProbePending = true;
-      progressNanos = System.nanoTime();
-      sendQuestion(channel, RemoteCredentials.PROBE_ID, "");
+    } else if (verifier.isAccepted() && !isProbePending) {
+      sendProbe(verifier);
     } else if (System.nanoTime() - progressNanos > timeoutNanos) {
       timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
-      EventLoops.abortChannel(channel);
       connectNextNode();
+    }
+    if (inquiry == null && !unconfirmedRefusals.isEmpty()) {
+      startInquiry();
+    } else if (inquiry != null
+        && (System.nanoTime() - inquiryStartNanos > INQUIRY_TIMEOUT_NANOS
+            || witnesses.stream().noneMatch(VerifierConnection::isOpen))) {
+      finishInquiry(inquiry);
     }
   }
 
   private void connectNextNode() {
+    if (verifier != null) {
+      verifier.closeConnection();
+    }
+    unconfirmedRefusals.clear();
+    closeInquiry();
     List<NodeDescriptor> nodes = table.listContactNodes();
     if (nodes.isEmpty()) {
       return;
     }
     NodeDescriptor node = nodes.get(Math.floorMod(nodeIndex++, nodes.size()));
-    isAccepted = false;
     isProbePending = false;
     progressNanos = System.nanoTime();
-    ChannelFuture connected =
-        port.sockets()
-            .connectToMember(
-                HostPort.parseAddress(node.peerAddress()),
-                loop.getEventLoop(),
-                this::initializeChannel);
-    channel = connected.channel();
-    var _ =
-        connected.addListener(
-            _ -> {
-              if (connected.isSuccess()) {
-                ByteBuf frame = connected.channel().alloc().buffer();
-                new PeerHandshake(
-                        port.clusterId().get(),
-                        PeerHandshake.Purpose.CREDENTIALS,
-                        new NodeIdentity(port.serverId(), 0, 0),
-                        node.identity())
-                    .encodeHandshake(frame);
-                var _ = connected.channel().writeAndFlush(frame);
-              }
-            });
+    verifierNodeId = node.identity().nodeId();
+    verifier =
+        new VerifierConnection(
+            port,
+            loop,
+            node,
+            accepted -> {
+              credentials.replaceSender(accepted::sendQuestion);
+              // Its verdict starts the verification of all tokens.
+              sendProbe(accepted);
+            },
+            this::handleVerdict);
   }
 
-  private void initializeChannel(Channel newChannel) {
-    newChannel
-        .pipeline()
-        .addLast(
-            new FrameDecoder(
-                CredentialVerdict.MAX_FRAME_BYTES,
-                (input, frameBytes) -> handleFrame(newChannel, input, frameBytes)));
+  private void sendProbe(VerifierConnection connection) {
+    isProbePending = true;
+    progressNanos = System.nanoTime();
+    connection.sendQuestion(RemoteCredentials.PROBE_ID, "");
   }
 
-  private void handleFrame(Channel source, ByteBuf input, int frameBytes) {
-    if (!source.equals(channel)) {
-      input.skipBytes(frameBytes);
+  private void handleVerdict(CredentialVerdict verdict) {
+    progressNanos = System.nanoTime();
+    if (verdict.id() == RemoteCredentials.PROBE_ID) {
+      isProbePending = false;
+      timeoutNanos = Math.max(MIN_TIMEOUT_NANOS, timeoutNanos - timeoutNanos / 16);
+    }
+    if (KeyInquiry.isUnknownKey(verdict)) {
+      unconfirmedRefusals.add(verdict);
+    } else {
+      credentials.handleVerdict(verdict);
+    }
+  }
+
+  /** At most one runs at a time, so foreign tokens cause few handshakes. */
+  private void startInquiry() {
+    List<CredentialVerdict> refusals =
+        unconfirmedRefusals.stream()
+            .filter(refusal -> credentials.findToken(refusal.id()) != null)
+            .toList();
+    unconfirmedRefusals.clear();
+    List<NodeDescriptor> nodes = table.listContactNodes();
+    List<Integer> otherIndexes =
+        IntStream.range(0, nodes.size())
+            .filter(index -> !nodes.get(index).identity().nodeId().equals(verifierNodeId))
+            .boxed()
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (refusals.isEmpty() || otherIndexes.isEmpty()) {
+      deliverVerdicts(refusals);
       return;
     }
-    progressNanos = System.nanoTime();
-    if (isAccepted) {
-      CredentialVerdict verdict = CredentialVerdict.decodeVerdict(input, frameBytes);
-      if (verdict.id() == RemoteCredentials.PROBE_ID) {
-        isProbePending = false;
-        timeoutNanos = Math.max(MIN_TIMEOUT_NANOS, timeoutNanos - timeoutNanos / 16);
+    Collections.shuffle(otherIndexes);
+    var started = new KeyInquiry(refusals);
+    inquiry = started;
+    inquiryStartNanos = System.nanoTime();
+    for (int index : otherIndexes.stream().limit(WITNESS_COUNT).toList()) {
+      witnesses.add(
+          new VerifierConnection(
+              port,
+              loop,
+              nodes.get(index),
+              witness -> sendQuestions(witness, refusals),
+              verdict -> {
+                started.recordVerdict(index, verdict);
+                if (--missingAnswerCount == 0 || started.areAllConfirmed()) {
+                  finishInquiry(started);
+                }
+              }));
+    }
+    missingAnswerCount = witnesses.size() * refusals.size();
+  }
+
+  private void sendQuestions(VerifierConnection witness, List<CredentialVerdict> refusals) {
+    for (CredentialVerdict refusal : refusals) {
+      String token = credentials.findToken(refusal.id());
+      if (token == null) {
+        missingAnswerCount--;
+      } else {
+        witness.sendQuestion(refusal.id(), token);
       }
-      credentials.handleVerdict(verdict);
-    } else if (PeerHandshake.decodeReply(input, frameBytes).isEmpty()) {
-      isAccepted = true;
-      credentials.replaceSender((id, token) -> sendQuestion(source, id, token));
-      // Its verdict starts the verification of all tokens.
-      isProbePending = true;
-      sendQuestion(source, RemoteCredentials.PROBE_ID, "");
-    } else {
-      var _ = source.close();
     }
   }
 
-  private static void sendQuestion(Channel target, long id, String token) {
-    ByteBuf frame = target.alloc().buffer();
-    CredentialVerdict.encodeQuestion(id, token, frame);
-    var _ = target.writeAndFlush(frame);
+  private void finishInquiry(KeyInquiry finished) {
+    closeInquiry();
+    int betterIndex = finished.findBetterNode();
+    if (betterIndex < 0) {
+      deliverVerdicts(finished.listVerdicts());
+      return;
+    }
+    LOGGER.warn(
+        "Node {} does not know a key that other nodes accept; check its credential.keys",
+        verifierNodeId);
+    nodeIndex = betterIndex;
+    connectNextNode();
+  }
+
+  /** A change of the verifier's keys has replaced the questions that no longer have a token. */
+  private void deliverVerdicts(List<CredentialVerdict> verdicts) {
+    for (CredentialVerdict verdict : verdicts) {
+      if (credentials.findToken(verdict.id()) != null) {
+        credentials.handleVerdict(verdict);
+      }
+    }
+  }
+
+  private void closeInquiry() {
+    witnesses.forEach(VerifierConnection::closeConnection);
+    witnesses.clear();
+    inquiry = null;
   }
 }

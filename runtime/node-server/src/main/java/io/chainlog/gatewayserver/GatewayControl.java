@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,7 @@ final class GatewayControl implements TableFollower.Driver {
   private final List<GatewayBackend> backends = new ArrayList<>();
   private final Map<String, ControllerLink> links = new HashMap<>();
   private final @Nullable CredentialLink credentialLink;
+  private final CompletableFuture<Boolean> removal = new CompletableFuture<>();
 
   /** That of each backend. */
   private final List<GatewayCondition> conditions = new ArrayList<>();
@@ -105,14 +107,26 @@ final class GatewayControl implements TableFollower.Driver {
     loop.execute(() -> follower.setListed(!isStopping));
   }
 
-  /** Moves the clients to other gateways. Any thread may call this. */
-  void beginStop() {
+  /**
+   * Moves the clients to other gateways. Any thread may call this.
+   *
+   * @return a future that completes once the controllers have removed the gateway from the list
+   */
+  CompletableFuture<Boolean> beginStop() {
     backends.forEach(backend -> backend.executeOnCore(GatewayCore::beginStop));
     loop.execute(
         () -> {
           isStopping = true;
           follower.setListed(false);
+          checkRemoval();
         });
+    return removal;
+  }
+
+  private void checkRemoval() {
+    if (isStopping && !follower.isListed() && !condition.hasFault()) {
+      removal.complete(true);
+    }
   }
 
   /** Only the control loop may call this. */
@@ -133,7 +147,7 @@ final class GatewayControl implements TableFollower.Driver {
       LOGGER.info("The gateway takes clients again");
     }
     condition = next;
-    follower.setFault(next.fault());
+    follower.setCondition(next.fault(), next.unreachedNodeIds());
   }
 
   /** Returns why clients should not come here, or an empty string. */
@@ -167,6 +181,7 @@ final class GatewayControl implements TableFollower.Driver {
     relayRoutes.applyTable(follower.getTable());
     backends.forEach(backend -> backend.executeOnCore(core -> core.applyTable(update)));
     port.topicGeneration().set(update.topicGeneration());
+    checkRemoval();
   }
 
   @Override

@@ -74,10 +74,10 @@ public final class GatewayServer implements AutoCloseable {
   /** Moves the clients to other gateways, and then stops. */
   @Override
   public void close() {
-    control.beginStop();
-    if (listener.getConnectionCount() > 0) {
-      resources.awaitEvent(new CompletableFuture<>(), HANDOVER_DURATION);
-    }
+    // Status reports a gateway as down if it ends before the controllers know of its stop.
+    CompletableFuture<Boolean> removal = control.beginStop();
+    resources.awaitEvent(
+        listener.getConnectionCount() > 0 ? new CompletableFuture<>() : removal, HANDOVER_DURATION);
     listener.getDrainer().closeConnections();
     resources.stopServer();
   }

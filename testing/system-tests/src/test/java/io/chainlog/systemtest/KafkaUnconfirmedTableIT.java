@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.kafka.cluster.LeaderEpochs;
 import io.chainlog.launcher.LocalCluster;
+import io.chainlog.systemtest.support.Clusters;
+import io.chainlog.systemtest.support.KafkaSocket;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

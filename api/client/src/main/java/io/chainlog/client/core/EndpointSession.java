@@ -7,6 +7,7 @@ import io.chainlog.client.RelayedSender;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.FrameFormat;
 import io.chainlog.protocol.ProtocolOptions;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import java.util.LinkedHashSet;
@@ -39,6 +40,8 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
         public void handleConnectionLoss(ChainlogException cause) {}
       };
 
+  private static final int MIN_DOWNLOAD_BYTES = 16 << 10;
+
   private final CoreContext context;
   private final SessionPool pool;
   private final String address;
@@ -58,6 +61,8 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   private @Nullable Handshake handshake;
 
   /** The correlation id of the response that has arrived in part, or 0. */
+  private long downloadCount;
+
   private int partialCorrelationId;
 
   /** The last {@link Request.DeclareSender} of {@code connection}. */
@@ -135,6 +140,11 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   long getBackoffNanos(long nowNanos) {
     long backoffNanos = history.getBackoffNanos(nowNanos);
     return handshake == null && backoffNanos > 0 ? backoffNanos : Long.MAX_VALUE;
+  }
+
+  /** Returns the number of large responses so far, each of which has delayed all others. */
+  long getDownloadCount() {
+    return downloadCount;
   }
 
   /** Returns for how long the node has owed a response and sent nothing. */
@@ -466,6 +476,10 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     }
     history.recordResponse();
     silence.recordResponse();
+    if (response instanceof Response.Entries entries
+        && RecordBatch.countBytes(entries.batches()) >= MIN_DOWNLOAD_BYTES) {
+      downloadCount++;
+    }
     if (response instanceof Response.Throttled throttled) {
       handler.handleThrottle(throttled.delayMs());
       return;

@@ -41,6 +41,11 @@ public final class LogSubscription extends PendingOperation implements Subscript
   /** Other traffic on a live connection can delay a heartbeat, so the timeout is longer there. */
   private static final int LIVE_CONNECTION_TIMEOUT_FACTOR = 10;
 
+  /** Limits on the wait of a subscription whose connection is busy with the batches of others. */
+  private static final int MAX_TURN_COUNT = 4;
+
+  private static final int MAX_TURN_TIMEOUT_FACTOR = 10;
+
   private static final int MAX_SNAPSHOT_READ_ENTRIES = 16_384;
 
   private static final long RETRY_BASE_NANOS = 4_000_000;
@@ -405,12 +410,14 @@ public final class LogSubscription extends PendingOperation implements Subscript
     private int correlationId;
 
     private long silenceStartNanos;
+    private long silenceStartDownloadCount;
     private long grantedBytes;
 
     Attempt(EndpointSession session, CachedRoute subscribedLog, long nowNanos) {
       this.session = session;
       logId = subscribedLog.getLogId();
       silenceStartNanos = nowNanos;
+      silenceStartDownloadCount = session.getDownloadCount();
     }
 
     boolean isTimedOut(long nowNanos) {
@@ -423,7 +430,21 @@ public final class LogSubscription extends PendingOperation implements Subscript
                 timeoutNanos,
                 LIVE_CONNECTION_TIMEOUT_FACTOR * computeTimeoutNanos(context.roundTrips));
       }
-      return nowNanos - silenceStartNanos >= timeoutNanos && !isSlowDownload(nowNanos);
+      long silenceNanos = nowNanos - silenceStartNanos;
+      return silenceNanos >= timeoutNanos
+          && !isSlowDownload(nowNanos)
+          && !awaitsTurn(silenceNanos, timeoutNanos);
+    }
+
+    /**
+     * Returns whether the batches of other subscriptions explain the silence: they have arrived
+     * steadily, and each of those has had only a few turns. A move would only repeat a batch.
+     */
+    private boolean awaitsTurn(long silenceNanos, long timeoutNanos) {
+      long downloadCount = session.getDownloadCount() - silenceStartDownloadCount;
+      return silenceNanos < Math.min(downloadCount, MAX_TURN_TIMEOUT_FACTOR) * timeoutNanos
+          && downloadCount
+              < (long) MAX_TURN_COUNT * context.subscriptionBudget.getSubscriptionCount();
     }
 
     /**
@@ -498,7 +519,13 @@ public final class LogSubscription extends PendingOperation implements Subscript
             || entries.latestOffset() <= cursor.getReceivedOffset()
             || cursor.getReceivedBytes() >= grantedBytes) {
           silenceStartNanos = lastResponseNanos;
-          timeoutCount = 0;
+          silenceStartDownloadCount = session.getDownloadCount();
+          // The batch that an attempt reads again for its comparison is no progress.
+          if (entries.batches().isEmpty()
+              || entries.batches().get(entries.batches().size() - 1).getEndOffset()
+                  > position.offset()) {
+            timeoutCount = 0;
+          }
         }
         boolean isIdle = entries.batches().isEmpty() && entries.latestOffset() == position.offset();
         if (isIdle || !entries.batches().isEmpty()) {

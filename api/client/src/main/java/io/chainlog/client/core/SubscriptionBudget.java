@@ -18,6 +18,10 @@ final class SubscriptionBudget {
     subscriptionCount += countChange;
   }
 
+  int getSubscriptionCount() {
+    return subscriptionCount;
+  }
+
   void addBufferedBytes(long byteCountChange) {
     bufferedBytes += byteCountChange;
   }

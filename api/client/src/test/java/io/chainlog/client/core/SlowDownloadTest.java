@@ -103,6 +103,24 @@ class SlowDownloadTest {
   }
 
   @Test
+  void downloadsEachBatchOnceForSubscriptionsThatShareSlowLink() {
+    int subscriptionCount = 40;
+    for (int index = 0; index < subscriptionCount; index++) {
+      startSubscription();
+    }
+    network.scheduler.advanceMillis(2_000);
+    network.entriesDownloadNanos = SECONDS.toNanos(1) / 2;
+    network.cluster.received.clear();
+
+    network.awaitResult(appendText(client, 1, "x".repeat(100_000)));
+    network.scheduler.advanceMillis(21_000);
+
+    assertThat(entryCount).isEqualTo(2 * subscriptionCount);
+    assertThat(network.cluster.received)
+        .noneMatch(received -> received.request() instanceof Request.Subscribe);
+  }
+
+  @Test
   void startsSubscriptionsWhosePositionChecksShareSlowLink() {
     crashOtherMembers(TAIL);
     network.entriesDownloadNanos = SECONDS.toNanos(15);

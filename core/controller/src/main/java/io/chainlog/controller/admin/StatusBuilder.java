@@ -98,6 +98,14 @@ public final class StatusBuilder {
         .forEach(warnings::add);
   }
 
+  public boolean isNodeRunning(String nodeId) {
+    return nodes.stream().anyMatch(node -> node.getId().equals(nodeId) && node.isPolling());
+  }
+
+  public void addWarnings(List<String> otherWarnings) {
+    warnings.addAll(otherWarnings);
+  }
+
   public ClusterStatus buildStatus(List<ControllerStatus> controllers) {
     var loads = new NodeLoads(views.stream().map(ChainView::log).toList());
     var placement = new Placement(() -> nodes, () -> loads, _ -> 0);

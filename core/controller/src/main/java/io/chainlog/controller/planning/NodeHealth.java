@@ -28,6 +28,10 @@ public record NodeHealth(
     STARVED_ALONE
   }
 
+  public NodeHealth addHeadBackoff() {
+    return new NodeHealth(inBackoff, slow, steal, /* headBackoffActive= */ true, awaitedWithSite);
+  }
+
   public boolean starved() {
     return steal == Steal.STARVED || starvedAlone();
   }

@@ -3,6 +3,7 @@ package io.chainlog.controller.session;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.planning.NodeHealth;
 import io.chainlog.controller.planning.NodeLoads;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Placement;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -48,6 +50,7 @@ public final class ClusterObserver {
   private final SiteOutages siteOutages;
   private NodeHealthIndex healthIndex = new NodeHealthIndex(List.of());
 
+  private Set<String> unreachedNodeIds = Set.of();
   private boolean correlatedPollTimeout;
 
   public ClusterObserver(
@@ -204,16 +207,22 @@ public final class ClusterObserver {
     return unlisted;
   }
 
+  /** Sets the nodes that a gateway does not reach, whose backoff as head lasts until it does. */
+  public void setUnreachedNodeIds(Set<String> nodeIds) {
+    unreachedNodeIds = nodeIds;
+  }
+
   public NodeView viewNode(NodeRecord node, long nowMs) {
     String nodeId = node.getIdentity().nodeId();
     NodeSession session = registry.findSession(nodeId);
+    NodeHealth health = healthIndex.getHealth(nodeId, siteOutages.isAwaited(node, nowMs));
     return new NodeView(
         node,
         session == null ? null : session.getPoll(),
         session != null && session.isDisconnected(),
         registry.measureTimeSinceLastPollMs(session, nowMs),
         session == null ? 0 : nowMs - session.getLiveSinceMs(),
-        healthIndex.getHealth(nodeId, siteOutages.isAwaited(node, nowMs)),
+        unreachedNodeIds.contains(nodeId) ? health.addHeadBackoff() : health,
         published.isTimePending());
   }
 

@@ -8,10 +8,14 @@ import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.TableStamp;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +34,20 @@ public final class GatewayRegistry {
   /** A poll that arrives this long after another process's first one proves that both run. */
   private static final long CONFLICT_DELAY_MS = 1000;
 
+  /** A stopping gateway exits well within this time. */
+  private static final long STOP_DURATION_MS = 2000;
+
+  private static final int MAX_NAME_COUNT = 8;
+
   private static final class Session {
     GatewayDescriptor gateway;
     boolean listed = true;
+
+    /** When it last asked to be listed, or -1 during its warm-up. */
+    long listedMs = -1;
+
+    String fault = "";
+    List<String> unreachedNodeIds = List.of();
     long expiryMs;
     @Nullable PollConnection connection;
     @Nullable PollResponder responder;
@@ -53,6 +68,7 @@ public final class GatewayRegistry {
   private final ClusterState state;
   private final PublishedState published;
   private final Map<String, Session> sessions = new TreeMap<>();
+  private final LostGateways lostGateways = new LostGateways();
   private final Map<PollConnection, ForeignTable> foreignTables = new HashMap<>();
 
   /** The gateways of the table stay in it until they have had time to find this leader. */
@@ -96,10 +112,16 @@ public final class GatewayRegistry {
       return;
     }
     if (session == null) {
+      if (!sessions.containsKey(gateway.gatewayId())) {
+        lostGateways.recordStart(gateway.gatewayId());
+      }
       session = new Session(gateway, nowMs);
       sessions.put(gateway.gatewayId(), session);
     }
     session.listed = poll.listed();
+    session.listedMs = poll.listed() ? nowMs : session.listedMs;
+    session.fault = poll.fault();
+    session.unreachedNodeIds = poll.unreachedNodeIds();
     session.expiryMs = nowMs + SILENCE_TIMEOUT_MS;
     if (session.responder == null || !connection.equals(session.connection)) {
       session.connection = connection;
@@ -140,6 +162,11 @@ public final class GatewayRegistry {
 
   /** Forgets the silent gateways, and returns the change that makes the table's list current. */
   public List<Change> planChanges(long nowMs) {
+    for (Session session : sessions.values()) {
+      if (nowMs > session.expiryMs && (session.listed || !session.fault.isEmpty())) {
+        lostGateways.recordLoss(session.gateway.gatewayId(), nowMs);
+      }
+    }
     sessions.values().removeIf(session -> nowMs > session.expiryMs);
     List<GatewayDescriptor> gateways =
         sessions.values().stream()
@@ -149,6 +176,41 @@ public final class GatewayRegistry {
     return gateways.equals(state.getGateways())
         ? List.of()
         : List.of(new Change.PutGateways(gateways));
+  }
+
+  /** Returns the nodes that a listed gateway does not reach, which must not become heads. */
+  public Set<String> listUnreachedNodeIds() {
+    return sessions.values().stream()
+        .filter(session -> session.listed)
+        .flatMap(session -> session.unreachedNodeIds.stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** A node that fails {@code isNodeRunning} has a warning of its own. */
+  public List<String> listWarnings(Predicate<String> isNodeRunning, long nowMs) {
+    var warnings = new ArrayList<>(lostGateways.listWarnings(nowMs));
+    sessions.forEach(
+        (id, session) -> {
+          List<String> nodeIds = session.unreachedNodeIds.stream().filter(isNodeRunning).toList();
+          if (!session.fault.isEmpty()) {
+            warnings.add(
+                "gateway %s is out of service, because it %s; check its links"
+                    .formatted(id, session.fault));
+          } else if (!session.listed
+              && session.listedMs >= 0
+              && session.expiryMs - SILENCE_TIMEOUT_MS - session.listedMs > STOP_DURATION_MS) {
+            // Below cluster version 5, a poll has no fault.
+            warnings.add("gateway %s is out of service; its /ready names the cause".formatted(id));
+          } else if (!nodeIds.isEmpty()) {
+            warnings.add(
+                "gateway %s does not reach the running nodes %s%s; check the links to their peer ports"
+                    .formatted(
+                        id,
+                        String.join(", ", nodeIds.stream().limit(MAX_NAME_COUNT).toList()),
+                        nodeIds.size() > MAX_NAME_COUNT ? " and others" : ""));
+          }
+        });
+    return warnings;
   }
 
   /**

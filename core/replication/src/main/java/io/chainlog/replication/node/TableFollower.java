@@ -1,5 +1,6 @@
 package io.chainlog.replication.node;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.GatewayPoll;
 import io.chainlog.cluster.PollReply;
@@ -38,6 +39,7 @@ public final class TableFollower {
   private long leadershipId;
   private boolean listed;
   private String fault = "";
+  private List<String> unreachedNodeIds = List.of();
 
   public TableFollower(
       GatewayDescriptor descriptor,
@@ -65,7 +67,8 @@ public final class TableFollower {
   }
 
   /** The gateway stays out of the table while {@code nextFault} is not empty. */
-  public void setFault(String nextFault) {
+  public void setCondition(String nextFault, List<String> nextUnreachedNodeIds) {
+    unreachedNodeIds = nextUnreachedNodeIds;
     if (!fault.equals(nextFault)) {
       fault = nextFault;
       poller.requestUrgentPoll();
@@ -149,6 +152,7 @@ public final class TableFollower {
   }
 
   private void sendPoll(Set<String> addresses, long sequence) {
+    boolean sendsCondition = listed && table.getClusterVersion() >= ClusterVersion.RELEASE_1_3;
     var poll =
         new GatewayPoll(
             clusterId,
@@ -156,7 +160,9 @@ public final class TableFollower {
             sequence,
             new TableStamp(table.getVersion(), leadershipId),
             listed && fault.isEmpty(),
-            VersionRange.THIS_RELEASE);
+            VersionRange.THIS_RELEASE,
+            sendsCondition ? fault : "",
+            sendsCondition ? unreachedNodeIds : List.of());
     addresses.forEach(address -> driver.sendPoll(address, poll));
   }
 }

@@ -108,6 +108,7 @@ public final class KafkaExchange {
   /** Returns whether another node may have to answer this request by now. */
   boolean isObsolete(ClusterView latestView) {
     return !(latestView.isCurrent() || mayWaitWithoutControllers)
+        || (latestView.isOnGateway() && latestView.findLocalBroker() == null)
         || !ledLogs.stream().allMatch(latestView::isLocalLeader);
   }
 

@@ -85,6 +85,12 @@ public final class RemoteCredentials {
     }
   }
 
+  /** Returns the token of a question that still needs its verdict, or null. */
+  public synchronized @Nullable String findToken(long questionId) {
+    TokenState state = questions.get(questionId);
+    return state == null ? null : state.token;
+  }
+
   /** Forgets unused tokens, and ends the waits that have timed out. */
   public void removeExpiredTokens() {
     listRemovedStates().forEach(state -> state.firstVerdict.complete(true));

@@ -60,7 +60,8 @@ public final class GatewayProcess implements TableFollower.Driver {
                 this::openLink,
                 cluster.getGatewayHeldBytes(),
                 cluster.getGatewayCoalescingRate()));
-    core.setConditionListener(condition -> follower.setFault(condition.fault()));
+    core.setConditionListener(
+        condition -> follower.setCondition(condition.fault(), condition.unreachedNodeIds()));
     runtime.setFlushHandler(this::flushOutput);
     runtime.schedule(
         0,

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.client.LogName;
 import io.chainlog.client.core.ClientCore;
 import io.chainlog.cluster.GatewayDescriptor;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.ClusterShape;
@@ -122,10 +124,61 @@ class GatewayLinkScenarioTest extends GatewayScenario {
     runFor(10_000);
     assertThat(listGatewayIds()).hasSize(2);
     assertThat(getChain().epoch()).isEqualTo(epoch);
+    assertThat(fetchWarnings())
+        .containsExactly(
+            "gateway gateway0 is out of service, because it reaches fewer than half of the nodes; check its links");
 
     network.removeRule(rule);
     runFor(1_500);
     assertThat(listGatewayIds()).hasSize(3);
+    assertThat(fetchWarnings()).isEmpty();
+  }
+
+  private List<String> fetchWarnings() {
+    var responses = new ArrayList<AdminResponse>();
+    operator.sendRequest(new AdminRequest.GetStatus(0), responses::add);
+    waitUntil("the status arrives", () -> !responses.isEmpty());
+    return ((AdminResponse.Status) responses.getFirst())
+        .status().warnings().stream().filter(warning -> warning.startsWith("gateway")).toList();
+  }
+
+  @RepeatedTest(1)
+  void warnsOfAGatewayThatHasEndedWithoutAStopUntilItIsReplaced() {
+    startChain(3);
+    startGateways(2);
+    cluster.getGateways().getLast().stopGracefully();
+    runFor(5_000);
+    assertThat(fetchWarnings()).isEmpty();
+
+    gateway.losePower();
+    runFor(4_000);
+    assertThat(fetchWarnings()).singleElement().asString().contains("down", "gateway0");
+
+    cluster.addGateway();
+    runFor(1_000);
+    assertThat(fetchWarnings()).isEmpty();
+  }
+
+  @RepeatedTest(1)
+  void returnsNoHeadToANodeThatTheGatewaysDoNotReach() {
+    cluster = new SimulatedCluster(loop, new ClusterShape(3, 3, 6, 3, 2, 200_000, 1_000_000));
+    startCluster();
+    startGateways(2);
+    runFor(6_000);
+    SimulatedNode unreached = getMembers().getFirst();
+    blockLinks(GatewayLinkFault.ONE_NODE_WITHOUT_ANY_GATEWAY, gateway);
+    runFor(3_000);
+
+    for (int elapsedMs = 0; elapsedMs < 60_000; elapsedMs += 500) {
+      assertThat(cluster.getChains())
+          .noneMatch(chain -> cluster.getMembers(chain).getFirst().equals(unreached));
+      runFor(500);
+    }
+    assertThat(fetchWarnings())
+        .anyMatch(
+            warning ->
+                warning.startsWith(
+                    "gateway gateway0 does not reach the running nodes " + unreached.getName()));
   }
 
   @RepeatedTest(2)
@@ -241,11 +294,11 @@ class GatewayLinkScenarioTest extends GatewayScenario {
           }
           return false;
         });
-    SimulatedGateway added = cluster.addGateway();
+    List<SimulatedGateway> added = List.of(cluster.addGateway(), cluster.addGateway());
 
     fleet.runLoad(APPENDS_PER_SECOND, 45_000);
 
-    assertThat(added.getCounts().appendCount()).isPositive();
+    assertThat(added).anyMatch(each -> each.getCounts().appendCount() > 0);
   }
 
   private String findSite(String address) {

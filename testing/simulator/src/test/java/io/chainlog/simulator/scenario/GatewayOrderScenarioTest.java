@@ -157,6 +157,25 @@ class GatewayOrderScenarioTest extends GatewayScenario {
   }
 
   @RepeatedTest(3)
+  void resolvesNoDeletedTopicThatNoDeviceHasUsedHere() {
+    startChain(3);
+    startGateways(1);
+    network.blockMessages(
+        (from, to, _) -> SimulatedCluster.isController(from) && to.equals(gateway.getName()));
+    runFor(4_000);
+    assertThat(waitForResponse(lookUpTopic())).isInstanceOf(Response.Topic.class);
+
+    operator.sendRequest(new AdminRequest.DeleteTopic(Operator.TOPIC, false));
+    runFor(1_500);
+
+    assertRefused(lookUpTopic(), ErrorCode.UNAVAILABLE);
+  }
+
+  private List<Response> lookUpTopic() {
+    return client.sendRequest(gateway.getName(), id -> new Request.GetTopic(id, Operator.TOPIC));
+  }
+
+  @RepeatedTest(3)
   void holdsABulkSenderWithinItsCreditAndServesOthers() {
     startChain(3);
     cluster.setGatewayHeldBytes(64 << 20);

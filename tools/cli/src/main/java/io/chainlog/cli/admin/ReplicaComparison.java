@@ -9,6 +9,7 @@ import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.LostRangeMessage;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +38,12 @@ record ReplicaComparison(
 
   /** If a trim overtakes the comparison, the result starts after the trimmed entries. */
   static ReplicaComparison compareRange(ChainlogClient client, LogName log, LogRange range) {
-    List<String> members = awaitResult(client.getRoutes(log.topic())).get(log.index()).addresses();
+    LogRoute route = awaitResult(client.getRoutes(log.topic())).get(log.index());
+    if (route.isGatewayRoute()) {
+      throw new CommandException(
+          "a gateway reads from any member, so it cannot compare them; give --bootstrap the nodes' addresses");
+    }
+    List<String> members = route.addresses();
     if (members.size() < 2) {
       throw new CommandException("nothing to compare: the serving members are " + members);
     }
