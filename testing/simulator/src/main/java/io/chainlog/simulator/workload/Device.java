@@ -111,13 +111,22 @@ public final class Device {
     if (key == null || log.findEntry(key) == null) {
       return;
     }
+    var nextKey = new RequestKey(clientId, requestIdOfAppend.applyAsLong(submittedCount));
     var uncommittableKey = new RequestKey(clientId, -1 - submittedCount);
     cluster.getChecker().recordSubmission(log.getLogId(), uncommittableKey);
     client.append(
         logName,
         key.requestId(),
         Payloads.createPayload(key, 1),
-        _ -> cluster.getChecker().recordAbandonment(log.getLogId(), uncommittableKey));
+        result -> {
+          if (!cluster.getGateways().isEmpty()
+              && result.status() == AppendResult.Status.UNKNOWN
+              && result.errorCode() == ErrorCode.REQUEST_EXPIRED) {
+            // After a trim the reuse looks like a stored attempt, so the client resends the rest.
+            cluster.getChecker().recordResubmission(log.getLogId(), nextKey);
+          }
+          cluster.getChecker().recordAbandonment(log.getLogId(), uncommittableKey);
+        });
     sendAppend(key, _ -> {});
     submitAppend();
   }
