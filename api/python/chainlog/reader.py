@@ -1,9 +1,10 @@
-import ssl
 import time
+from collections import deque
 from collections.abc import Generator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 from http import HTTPStatus
+from ssl import SSLCertVerificationError
 from typing import Any
 
 from .cluster import Cluster
@@ -44,6 +45,8 @@ def follow_log(
     """
     starts = {"position": position, "from": offset, "since": since_ms}
     start = {name: value for name, value in starts.items() if value is not None}
+    # One element for each of the last failed URLs: its rejection, or None for another failure.
+    rejections: deque[Exception | None] = deque(maxlen=len(cluster.urls))
     with closing(Connection(cluster, topic)) as connection:
         while True:
             is_accepted = False
@@ -59,15 +62,25 @@ def follow_log(
                         connection.record_success()
                         yield entry
                 raise ConnectionError("the stream ended")
-            except ssl.SSLCertVerificationError:
-                raise
             except (ChainlogError, *TRANSPORT_ERRORS) as error:
-                # A stream ends when its credential expires, and the next request may have another.
-                if isinstance(error, ChainlogError) and not (
-                    error.retryable or (is_accepted and error.code == "UNAUTHENTICATED")
-                ):
+                is_unauthenticated = getattr(error, "code", None) == "UNAUTHENTICATED"
+                if isinstance(error, ChainlogError) and not (error.retryable or is_unauthenticated):
                     raise
+                # A stream ends when its credential expires, and the next request may have another.
+                if is_accepted:
+                    rejections.clear()
+                else:
+                    is_rejected = is_unauthenticated or isinstance(error, SSLCertVerificationError)
+                    rejections.append(error if is_rejected else None)
+                    raise_if_most_reject(rejections)
                 time.sleep(connection.record_failure(error))
+
+
+def raise_if_most_reject(rejections: deque[Exception | None]) -> None:
+    """One server's certificate or keys can be outdated, so every URL is tried first."""
+    errors = [error for error in rejections if error is not None]
+    if len(rejections) == rejections.maxlen and 2 * len(errors) > len(rejections):
+        raise errors[-1]
 
 
 def parse_entry(fields: dict[str, Any]) -> Entry:

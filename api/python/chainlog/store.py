@@ -2,30 +2,49 @@ import ctypes
 import json
 import os
 import secrets
+import shutil
 import sqlite3
-from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
-from typing import Any
-from zlib import crc32
+from functools import wraps
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
+from .connection import logger
 from .errors import ChainlogError
 from .event import Event, decode_event
+from .journals import VERSION_MODULUS, rename_foreign_journals
+from .lock import lock_outbox
+from .salvage import (
+    CORRUPT_CODE,
+    CORRUPT_MESSAGE,
+    compute_checksum,
+    is_corruption,
+    is_intact,
+    salvage_rows,
+)
 
 # Not a WAL, which SQLite ends at its first damaged frame without an error. A persistent journal
 # also keeps its blocks, and without secure_delete a deletion writes few pages to it.
-SCHEMA = """
+SETTINGS = """
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA synchronous = FULL;
 PRAGMA journal_mode = PERSIST;
 PRAGMA secure_delete = OFF;
-CREATE TABLE IF NOT EXISTS outbox (topic TEXT, client_id TEXT, last_request_id INTEGER);
-CREATE TABLE IF NOT EXISTS events (
-    request_id INTEGER PRIMARY KEY, line BLOB, checksum INTEGER, error_code TEXT, message TEXT);
-CREATE INDEX IF NOT EXISTS events_by_error ON events (error_code);
+PRAGMA cell_size_check = ON;
 """
+SCHEMA = (
+    "CREATE TABLE IF NOT EXISTS outbox (topic TEXT, client_id TEXT, last_request_id INTEGER)",
+    "CREATE TABLE IF NOT EXISTS events ("
+    "request_id INTEGER PRIMARY KEY, line BLOB, checksum INTEGER, error_code TEXT, message TEXT)",
+    "CREATE INDEX IF NOT EXISTS events_by_error ON events (error_code)",
+)
 # A file that returns from a backup must not repeat the ids that were sent after the backup.
 MAX_REQUEST_ID_GAP = 2**36
+# A rebuilt log refuses ids below the client's highest, so a new file starts above earlier files.
+REQUEST_IDS_PER_SECOND = 2**28
+MAX_CLOCK_REQUEST_ID = 2**62
 MAX_BATCH_EVENT_COUNT = 10_000
 # Holds the pages of the largest batch, so that sent events can be deleted from a full disk.
 JOURNAL_RESERVE_BYTES = 4 << 20
@@ -41,6 +60,30 @@ class UndeliverableEvent:
     message: str
 
 
+Parameters = ParamSpec("Parameters")
+Result = TypeVar("Result")
+
+
+def repair_on_corruption(
+    method: "Callable[Concatenate[EventStore, Parameters], Result]",
+) -> "Callable[Concatenate[EventStore, Parameters], Result]":
+    """Repeats a method of EventStore after the repair of a file that SQLite found corrupt."""
+
+    @wraps(method)
+    def call_method(
+        store: "EventStore", /, *arguments: Parameters.args, **options: Parameters.kwargs
+    ) -> Result:
+        try:
+            return method(store, *arguments, **options)
+        except Exception as error:
+            if not is_corruption(error):
+                raise
+        store.repair_file()
+        return method(store, *arguments, **options)
+
+    return call_method
+
+
 class EventStore:
     """The SQLite file of an outbox. It holds each event as its line of a batch. Not thread-safe."""
 
@@ -48,29 +91,28 @@ class EventStore:
         self, path: str | os.PathLike[str], topic: str, client_id: str, max_bytes: int
     ) -> None:
         self._max_bytes = max_bytes
-        self._database = sqlite3.connect(path, timeout=0, check_same_thread=False)
-        try:
-            self._database.executescript(SCHEMA)
-            with self._database:
-                self._database.execute(
-                    "INSERT OR IGNORE INTO outbox (rowid, topic, client_id, last_request_id)"
-                    " VALUES (1, ?, ?, 0)",
-                    (topic, client_id),
-                )
-            *owner, last_request_id = self._database.execute("SELECT * FROM outbox").fetchone()
-            if owner != [topic, client_id]:
-                raise ValueError(f"path={path} has topic={owner[0]!r} client_id={owner[1]!r}")
-            self._last_request_id: int = last_request_id + secrets.randbelow(MAX_REQUEST_ID_GAP)
-            self._stored_bytes = self._query_number("SELECT sum(length(line)) FROM events")
-            self._reserve_journal()
-        except BaseException:
-            self._database.close()
-            raise
+        self._owner = (topic, client_id)
+        self._stored_bytes = 0
+        self._last_request_id = 0
+        is_temporary = os.fspath(path) in ("", ":memory:")
+        self._path = "" if is_temporary else os.path.realpath(path)
+        with ExitStack() as cleanup:
+            self._lock = None if is_temporary else cleanup.enter_context(lock_outbox(self._path))
+            rename_foreign_journals(self._path)
+            self._database = open_database(self._path)
+            cleanup.callback(lambda: self._database.close())
+            self._load_state()
+            cleanup.pop_all()
+        clock_id = min(int(time.time() * REQUEST_IDS_PER_SECOND), MAX_CLOCK_REQUEST_ID)
+        self._last_request_id = max(self._last_request_id, clock_id)
+        self._last_request_id += secrets.randbelow(MAX_REQUEST_ID_GAP)
 
+    @repair_on_corruption
     def add_events(self, events: Sequence[dict[str, Any]]) -> list[int]:
         with self._begin_transaction():
             return [self._insert_event(fields) for fields in events]
 
+    @repair_on_corruption
     def read_batch(self, max_bytes: int) -> dict[int, bytes]:
         """Returns the oldest pending lines by request id: at least one, if one is pending."""
         lines: dict[int, bytes] = {}
@@ -82,7 +124,7 @@ class EventStore:
         with closing(self._database.execute(query, (MAX_BATCH_EVENT_COUNT,))) as rows:
             for request_id, line, checksum in rows:
                 if not is_intact(request_id, line, checksum):
-                    corrupt[request_id] = ChainlogError("CHECKSUM_MISMATCH", "the file is corrupt")
+                    corrupt[request_id] = ChainlogError(CORRUPT_CODE, CORRUPT_MESSAGE)
                 elif (max_bytes := max_bytes - len(line) - len(b"\n")) < 0 and lines:
                     break
                 else:
@@ -90,21 +132,26 @@ class EventStore:
         self.record_results([], corrupt)
         return lines
 
+    @repair_on_corruption
     def record_results(self, sent_ids: Sequence[int], refusals: dict[int, ChainlogError]) -> None:
-        with self._begin_transaction():
-            for request_id in sent_ids:
-                self._delete_event(request_id)
+        if sent_ids:
+            with self._begin_transaction():
+                for request_id in sent_ids:
+                    self._delete_event(request_id)
         # On a full disk, this needs the pages that the deletion has freed.
-        with self._begin_transaction():
-            for request_id, error in refusals.items():
-                self._database.execute(
-                    "UPDATE events SET error_code = ?, message = ? WHERE request_id = ?",
-                    (error.code, str(error), request_id),
-                )
+        if refusals:
+            with self._begin_transaction():
+                for request_id, error in refusals.items():
+                    self._database.execute(
+                        "UPDATE events SET error_code = ?, message = ? WHERE request_id = ?",
+                        (error.code, str(error), request_id),
+                    )
 
+    @repair_on_corruption
     def has_pending_event(self) -> bool:
         return self._query_number("SELECT 1 FROM events WHERE error_code IS NULL LIMIT 1") == 1
 
+    @repair_on_corruption
     def list_undeliverable_events(self) -> list[UndeliverableEvent]:
         rows = self._database.execute(
             "SELECT * FROM events WHERE error_code IS NOT NULL ORDER BY request_id"
@@ -119,6 +166,7 @@ class EventStore:
             for request_id, line, checksum, error_code, message in rows
         ]
 
+    @repair_on_corruption
     def replace_undeliverable_event(
         self, request_id: int, replacements: Sequence[dict[str, Any]]
     ) -> None:
@@ -132,17 +180,67 @@ class EventStore:
 
     def close(self) -> None:
         self._database.close()
+        if self._lock is not None:
+            self._lock.close()
+
+    def repair_file(self) -> None:
+        """Replaces the file with one of its readable events. The others become undeliverable."""
+        repaired_path = self._path + "-repair"
+        logger.error("path=%s is corrupt; copying its readable events to a new file", self._path)
+        with suppress(FileNotFoundError):
+            os.remove(repaired_path)
+        try:
+            with closing(sqlite3.connect(repaired_path)) as repaired:
+                repaired.executescript("PRAGMA journal_mode = OFF; PRAGMA synchronous = FULL")
+                with repaired:
+                    create_tables(repaired, self._owner, self._last_request_id)
+                    repaired.executemany(
+                        "INSERT INTO events VALUES (?, ?, ?, ?, ?)", salvage_rows(self._database)
+                    )
+            shutil.copymode(self._path, repaired_path)
+            with suppress(OSError):
+                os.link(self._path, f"{self._path}.corrupt-{time.time_ns()}")
+            # SQLite syncs the directory with the next journal, before it confirms another event.
+            self._database.close()
+            try:
+                os.replace(repaired_path, self._path)
+            finally:
+                self._database = open_database(self._path)
+        finally:
+            with suppress(FileNotFoundError):
+                os.remove(repaired_path)
+        self._read_state()
 
     def leak_connection(self) -> None:
         """For a forked child, in which closing would roll back the parent's transaction."""
         ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._database))
+        # The parent keeps the lock, which must not outlive it in this child.
+        if self._lock is not None:
+            self._lock.close()
+
+    @repair_on_corruption
+    def _load_state(self) -> None:
+        with self._begin_transaction():
+            create_tables(self._database, self._owner, 0)
+        *owner, self._last_request_id = self._database.execute("SELECT * FROM outbox").fetchone()
+        if tuple(owner) != self._owner:
+            raise ValueError(f"path={self._path} has topic={owner[0]!r} client_id={owner[1]!r}")
+        # A corrupt index can also hide events without an error.
+        if self._database.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
+            raise sqlite3.DatabaseError(f"path={self._path} fails SQLite's integrity check")
+        self._read_state()
+
+    def _read_state(self) -> None:
+        self._stored_bytes = self._query_number("SELECT sum(length(line)) FROM events")
+        highest_id = self._query_number("SELECT max(request_id) FROM events WHERE line != x''")
+        self._last_request_id = max(self._last_request_id, highest_id)
+        self._reserve_journal()
 
     def _reserve_journal(self) -> None:
         """SQLite ignores the bytes behind a zeroed header. A full disk keeps the present size."""
-        *_, database_path = self._database.execute("PRAGMA database_list").fetchone()
-        if not database_path:
+        if not self._path:
             return
-        with suppress(OSError), open(f"{database_path}-journal", "ab") as journal:
+        with suppress(OSError), open(f"{self._path}-journal", "ab") as journal:
             reserve_bytes = min(JOURNAL_RESERVE_BYTES, 4 * self._max_bytes)
             journal.write(bytes(max(0, reserve_bytes - journal.tell())))
 
@@ -151,6 +249,9 @@ class EventStore:
         stored_bytes = self._stored_bytes
         try:
             with self._database:
+                self._database.execute("BEGIN IMMEDIATE")
+                version = (self._query_number("PRAGMA user_version") + 1) % VERSION_MODULUS
+                self._database.execute(f"PRAGMA user_version = {version:d}")
                 yield
         except BaseException:
             self._stored_bytes = stored_bytes
@@ -180,10 +281,25 @@ class EventStore:
         return int(row and row[0] or 0)
 
 
-def compute_checksum(request_id: int, line: bytes) -> int:
-    return crc32(line, crc32(str(request_id).encode()))
+def open_database(path: str) -> sqlite3.Connection:
+    database = sqlite3.connect(path, timeout=0, check_same_thread=False)
+    try:
+        database.text_factory = lambda text: text.decode(errors="replace")
+        database.executescript(SETTINGS)
+        database.execute(f"PRAGMA user_version = {secrets.randbelow(VERSION_MODULUS):d}")
+    except BaseException:
+        database.close()
+        raise
+    return database
 
 
-def is_intact(request_id: int, line: object, checksum: int) -> bool:
-    """SQLite has no checksums of its own in the database file."""
-    return isinstance(line, bytes) and compute_checksum(request_id, line) == checksum
+def create_tables(
+    database: sqlite3.Connection, owner: tuple[str, str], last_request_id: int
+) -> None:
+    for statement in SCHEMA:
+        database.execute(statement)
+    database.execute(
+        "INSERT OR IGNORE INTO outbox (rowid, topic, client_id, last_request_id)"
+        " VALUES (1, ?, ?, ?)",
+        (*owner, last_request_id),
+    )

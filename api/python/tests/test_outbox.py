@@ -255,6 +255,34 @@ class OutboxTest(unittest.TestCase):
 
         self.assertEqual(statuses, [])
 
+    def test_reader_passes_a_server_that_rejects_it(self):
+        entry = {"offset": 7, "next_position": "8", "client_id": "", "request_id": 0}
+        statuses = [401, 401, 200]
+
+        class OutdatedHandler(BaseHTTPRequestHandler):
+            def do_GET(self):
+                status = statuses.pop(0)
+                self.send_response(status)
+                self.end_headers()
+                refusal = {"error": "UNAUTHENTICATED", "message": "", "retryable": False}
+                line = entry | {"timestamp": 0, "payload": ""} if status == 200 else refusal
+                self.wfile.write(json.dumps(line).encode() + b"\n")
+
+        urls = [self.start_server(OutdatedHandler).urls[0].geturl()] * 3
+        with closing(follow_log(Cluster(urls), "default", 0)) as entries:
+            self.assertEqual(next(entries).offset, 7)
+
+    def test_reader_passes_a_server_whose_certificate_it_rejects(self):
+        with self.open_outbox() as outbox:
+            outbox.enqueue_event(Event(b"entry", log=0))
+            outbox.wait_until_sent(TIMEOUT_S)
+        cluster = Cluster(URLS, credential=CREDENTIAL, ca_file=CA_FILE)
+        contexts = [ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)]
+        cluster.create_tls_context = lambda: (contexts or [CLUSTER.create_tls_context()]).pop()
+
+        with closing(follow_log(cluster, "default", 0)) as entries:
+            self.assertEqual(next(entries).offset, 0)
+
     def test_sends_a_backlog_through_a_proxy_that_limits_bodies(self):
         request_ids = []
 
