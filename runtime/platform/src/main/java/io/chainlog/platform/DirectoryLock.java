@@ -5,12 +5,14 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Exclusive use of a directory, until {@link #close} or the end of the process.
@@ -65,6 +67,31 @@ public final class DirectoryLock implements Closeable {
     long inode = (Long) Files.getAttribute(file, "unix:ino");
     var creationTime = (FileTime) Files.getAttribute(file, "creationTime");
     return (Long.rotateLeft(inode, 32) ^ creationTime.toMillis()) | Long.MIN_VALUE;
+  }
+
+  /**
+   * Returns whether the process {@code pid} has this lock's file open. An application loses its
+   * lock when it copies the directory, but keeps its descriptor. False where {@code /proc} does not
+   * show that process, as for another user or PID namespace.
+   */
+  public boolean isOpenInOtherProcess(long pid) {
+    if (pid == ProcessHandle.current().pid()) {
+      return false;
+    }
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + pid + "/fd"))) {
+      return descriptors.anyMatch(this::isLockFile);
+    } catch (IOException | UncheckedIOException e) {
+      return false;
+    }
+  }
+
+  private boolean isLockFile(Path descriptor) {
+    try {
+      return Files.readSymbolicLink(descriptor).endsWith(FILE_NAME)
+          && Files.isSameFile(descriptor, directory.resolve(FILE_NAME));
+    } catch (IOException e) {
+      return false; // The process has closed that descriptor.
+    }
   }
 
   @Override

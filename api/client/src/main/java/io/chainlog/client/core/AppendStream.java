@@ -347,6 +347,8 @@ final class AppendStream extends PendingOperation {
       isDraining = true;
       lastFailure = null;
       isRefused = false;
+      // The new server has shed nothing, and would not repay the token of a retry.
+      needsRetryToken = false;
     }
     if (isDraining && window.isEmpty()) {
       if (hasFinalRefusal) {

@@ -30,16 +30,18 @@ public final class DiskQueue implements Closeable {
   private final DamageReports damageReports;
 
   /**
-   * Used only under the lock of {@code committer}, so that request ids increase in the order of the
-   * journal.
+   * Assigns ids only under the lock of {@code committer}, so that request ids increase in the order
+   * of the journal.
    */
-  private final RequestIdBlock requestIds = new RequestIdBlock(new SecureRandom());
+  private final RequestIdBlock requestIds;
 
   private DiskQueue(
       EventJournal journal,
       QueueSender sender,
       RefusedEvents refusedEvents,
-      DamageReports damageReports) {
+      DamageReports damageReports,
+      RequestIdBlock requestIds) {
+    this.requestIds = requestIds;
     this.damageReports = damageReports;
     this.refusedEvents = refusedEvents;
     this.journal = journal;
@@ -90,10 +92,18 @@ public final class DiskQueue implements Closeable {
       var journal = new EventJournal(files, manifest, reserve, undeliverable, maxBytes);
       files.finishConversion(manifest);
       var refusedEvents = new RefusedEvents(journal, undeliverable);
+      var requestIds = new RequestIdBlock(files, System.currentTimeMillis(), new SecureRandom());
+      Consumer<AppendResult> idRecorder = result -> requestIds.recordUsedId(result.requestId());
       var sender =
-          new QueueSender(journal, refusedEvents, bindings, damageReports, client, listener);
+          new QueueSender(
+              journal,
+              refusedEvents,
+              bindings,
+              damageReports,
+              client,
+              idRecorder.andThen(listener));
       sender.startThread();
-      return new DiskQueue(journal, sender, refusedEvents, damageReports);
+      return new DiskQueue(journal, sender, refusedEvents, damageReports, requestIds);
     } catch (IOException | RuntimeException e) {
       client.closeImmediately();
       if (manifest != null) {
@@ -168,7 +178,9 @@ public final class DiskQueue implements Closeable {
     var entry =
         new NewEntry(destination, original.payload(), original.requestId(), original.extension());
     NewEntry resent =
-        event.errorCode().isRequestIdRetired() ? RequestIdBlock.assignAlternateId(entry) : entry;
+        event.errorCode().isRequestIdRetired()
+            ? RequestIdBlock.assignAlternateId(entry, event.errorCode())
+            : entry;
     refusedEvents.resendEvent(
         original.requestId(), () -> storeEvents(List.of(resent), /* isRepeated= */ true));
     sender.signalChange();

@@ -28,6 +28,9 @@ final class LogSender {
   /** What the objects of an event add to its bytes in the window. */
   private static final int EVENT_OVERHEAD_BYTES = 512;
 
+  /** That many alternate ids span the whole range; see {@link RequestIdBlock}. */
+  private static final int MAX_IMMEDIATE_ALTERNATE_COUNT = 128;
+
   private static final Set<ErrorCode> UNDELIVERABLE_CODES =
       EnumSet.of(
           ErrorCode.INVALID_ARGUMENT,
@@ -47,6 +50,8 @@ final class LogSender {
     /** Whether an attempt with the present request id may have been committed. */
     boolean mayBeStored;
 
+    int alternateIdCount;
+
     volatile @Nullable AppendResult result;
 
     Slot(QueuedEvent event, boolean mayBeStored) {
@@ -65,7 +70,7 @@ final class LogSender {
   /** This log's events before this position are in the window or finished. */
   private long readPosition;
 
-  /** Restarts at 1 after an undeliverable event, which makes all sent successors fail. */
+  /** Restarts at 1 after a refused event or id, which makes all sent successors fail. */
   private long maxSentCount = Integer.MAX_VALUE;
 
   private long windowBytes;
@@ -212,11 +217,14 @@ final class LogSender {
       throws IOException {
     ErrorCode code = Objects.requireNonNull(result.errorCode());
     if (code == ErrorCode.REQUEST_ID_REUSED || (code.isRequestIdRetired() && !slot.mayBeStored)) {
-      NewEntry entry = RequestIdBlock.assignAlternateId(slot.event.entry());
+      NewEntry entry = RequestIdBlock.assignAlternateId(slot.event.entry(), code);
       LOGGER.warn("{}; retrying with requestId={}", result, entry.requestId());
       slot.event = slot.event.withEntry(entry);
       // An earlier process may have met the same refusal, so mayBeStored stays as it is.
-      retryTimer.startBackoff();
+      maxSentCount = 1;
+      if (++slot.alternateIdCount > MAX_IMMEDIATE_ALTERNATE_COUNT) {
+        retryTimer.startBackoff();
+      }
     } else if (UNDELIVERABLE_CODES.contains(code)) {
       maxSentCount = 1;
       // If the event cannot be marked, it is sent again after this backoff.

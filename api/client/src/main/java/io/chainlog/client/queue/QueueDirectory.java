@@ -31,6 +31,11 @@ final class QueueDirectory implements Closeable {
   /** From this version on, the manifest has its slot count. */
   private static final int FORMAT_VERSION = 4;
 
+  /** The later values of the file {@code progress}. In its one block, they need no free space. */
+  private static final int RESERVED_ID_INDEX = 16;
+
+  private static final int OWNER_PID_INDEX = 32;
+
   private final Path path;
   private final DirectoryLock lock;
   private final String clientId;
@@ -40,21 +45,29 @@ final class QueueDirectory implements Closeable {
   private final RandomAccessFile progressFile;
 
   private final long contiguousPosition;
+  private final long reservedRequestId;
 
   private QueueDirectory(Path path, DirectoryLock lock, String clientId) throws IOException {
     this.lock = lock;
     this.path = path;
     this.clientId = clientId;
+    long ownerPid = readPosition(path.resolve("progress"), OWNER_PID_INDEX);
+    if (lock.isOpenInOtherProcess(ownerPid)) {
+      throw new IOException(
+          "directory %s is in use by another process, pid=%d".formatted(path, ownerPid));
+    }
+    reservedRequestId = readPosition(path.resolve("progress"), RESERVED_ID_INDEX);
     formatVersion = readFormatVersion(clientId);
     contiguousPosition =
         formatVersion == 1 || formatVersion == 2
-            ? readPosition(path.resolve("compacted"))
+            ? readPosition(path.resolve("compacted"), 0)
             : Long.MAX_VALUE;
     if (formatVersion < FIRST_MANIFEST_VERSION) {
       createFile(MANIFEST_FILE_NAME);
       writeIdentity(FIRST_MANIFEST_VERSION, /* isPresent= */ formatVersion > 0);
     }
     progressFile = new RandomAccessFile(path.resolve("progress").toFile(), "rw");
+    writeOptionalValue(OWNER_PID_INDEX, ProcessHandle.current().pid());
   }
 
   static QueueDirectory openDirectory(Path path, String clientId) throws IOException {
@@ -204,13 +217,40 @@ final class QueueDirectory implements Closeable {
   }
 
   long readProgress() throws IOException {
-    return readPosition(path.resolve("progress"));
+    return readPosition(path.resolve("progress"), 0);
   }
 
   /** Not synced: losing it causes only resends, which the log deduplicates. */
-  void writeProgress(long position) throws IOException {
+  synchronized void writeProgress(long position) throws IOException {
     progressFile.seek(0);
     progressFile.write(encodePosition(position));
+  }
+
+  /** Returns the end of the request ids that earlier processes have reserved, or 0. */
+  long getReservedRequestId() {
+    return reservedRequestId;
+  }
+
+  synchronized void reserveRequestIds(long endRequestId) {
+    if (writeOptionalValue(RESERVED_ID_INDEX, endRequestId)) {
+      try {
+        progressFile.getFD().sync();
+      } catch (IOException e) {
+        LOGGER.warn("cannot sync the progress of queue directory={}: {}", path, e.toString());
+      }
+    }
+  }
+
+  /** Returns whether it was written. A full disk must not keep the queue from sending. */
+  private synchronized boolean writeOptionalValue(int byteIndex, long value) {
+    try {
+      progressFile.seek(byteIndex);
+      progressFile.write(encodePosition(value));
+      return true;
+    } catch (IOException e) {
+      LOGGER.warn("cannot write the progress of queue directory={}: {}", path, e.toString());
+      return false;
+    }
   }
 
   @Override
@@ -230,13 +270,17 @@ final class QueueDirectory implements Closeable {
     return ByteBuffer.allocate(2 * Long.BYTES).putLong(position).putLong(~position).array();
   }
 
-  /** Returns the position in {@code file}, or 0 if it is missing or damaged. */
-  private static long readPosition(Path file) throws IOException {
+  /**
+   * Returns the position at {@code byteIndex} of {@code file}, or 0 if it is missing or damaged.
+   */
+  private static long readPosition(Path file, int byteIndex) throws IOException {
     if (!DurableFiles.isPresent(file)) {
       return 0;
     }
-    ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(Files.readAllBytes(file), 2 * Long.BYTES));
-    return bytes.getLong(0) == ~bytes.getLong(Long.BYTES) ? bytes.getLong(0) : 0;
+    ByteBuffer bytes =
+        ByteBuffer.wrap(Arrays.copyOf(Files.readAllBytes(file), byteIndex + 2 * Long.BYTES));
+    long position = bytes.getLong(byteIndex);
+    return position == ~bytes.getLong(byteIndex + Long.BYTES) ? position : 0;
   }
 
   /**

@@ -127,8 +127,9 @@ class CongestionTest {
     assertThat(network.getLog().getRequestIds()).hasSize(500).isSorted();
   }
 
-  @Test
-  void limitsTheRetriesOfManyStreamsTogether() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void limitsTheRetriesOfManyStreamsTogether(boolean changesHead) {
     int streamCount = 1000;
     cluster.script =
         request ->
@@ -158,6 +159,9 @@ class CongestionTest {
         .isBetween(streamCount + 100L, streamCount + 150L);
     assertThat(cluster.countRequests(Request.ReportLateAppend.class)).isZero();
     cluster.script = request -> null;
+    if (changesHead) {
+      cluster.startEpoch(List.of(SimulatedNetwork.MIDDLE, SimulatedNetwork.TAIL), true);
+    }
     assertThat(network.scheduler.runUntil(() -> results.size() == streamCount)).isLessThan(300);
     assertThat(results).allMatch(AppendResult::isAcknowledged);
   }

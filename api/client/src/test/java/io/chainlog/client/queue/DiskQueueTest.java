@@ -746,4 +746,45 @@ class DiskQueueTest {
       }
     }
   }
+
+  @Test
+  void appendsNewEventsAcrossRestartsToALogThatRefusesLowerIds() throws Exception {
+    sendAll("a");
+    for (int restartCount = 0; restartCount < 20; restartCount++) {
+      List<Long> requestIds = enqueueOffline("b");
+      refuseIdsUpTo(results.get(results.size() - 1).requestId());
+      try (DiskQueue queue = openQueue()) {
+        assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+      }
+
+      assertThat(results.get(results.size() - 1).requestId()).isEqualTo(requestIds.get(0));
+      assertThat(results).allMatch(AppendResult::isAcknowledged);
+    }
+  }
+
+  @Test
+  void continuesAboveTheIdsOfADeviceWhoseClockWasAhead() throws Exception {
+    long highestId = (1L << 62) + (1L << 60);
+    refuseIdsUpTo(highestId);
+    try (DiskQueue queue = openQueue()) {
+      queue.enqueueEvent(LOG, "a".getBytes(UTF_8));
+      assertThat(queue.waitUntilSent(TIMEOUT)).isTrue();
+      assertThat(queue.enqueueEvent(LOG, "b".getBytes(UTF_8))).isGreaterThan(highestId);
+    }
+    assertThat(enqueueOffline("c").get(0)).isGreaterThan(highestId);
+    sendAll();
+
+    assertThat(server.getPayloads()).containsExactly("a", "b", "c");
+  }
+
+  private void refuseIdsUpTo(long highestId) {
+    server.changeCluster(
+        fake ->
+            fake.script =
+                request ->
+                    request instanceof Request.Append append
+                            && EntryFormat.getRequestId(append.entry(), 0) <= highestId
+                        ? refuseRequest(request, ErrorCode.REQUEST_UNDECIDABLE)
+                        : null);
+  }
 }
