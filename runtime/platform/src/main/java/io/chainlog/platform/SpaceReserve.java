@@ -2,8 +2,10 @@ package io.chainlog.platform;
 
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -32,6 +34,19 @@ public final class SpaceReserve {
       output.getFD().sync();
     }
     isAllocated = true;
+  }
+
+  /**
+   * Frees {@code byteCount} bytes of a reserve, if it exists. The rest stays for the next start.
+   */
+  public static void releasePart(Path reserveFile, long byteCount) throws IOException {
+    if (Files.exists(reserveFile)) {
+      try (var channel = FileChannel.open(reserveFile, StandardOpenOption.WRITE)) {
+        channel.truncate(Math.max(0, channel.size() - byteCount));
+        // A journaling file system reuses the blocks only after the truncation is durable.
+        channel.force(/* metaData= */ true);
+      }
+    }
   }
 
   /** Runs a repeatable write, and after a failure runs it again in the reserved space. */

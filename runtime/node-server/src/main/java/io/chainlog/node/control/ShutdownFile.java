@@ -2,13 +2,12 @@ package io.chainlog.node.control;
 
 import io.chainlog.cluster.ShutdownRecord;
 import io.chainlog.platform.DurableFiles;
+import io.chainlog.platform.SpaceReserve;
 import io.chainlog.storage.io.ReservedSpaceDirectory;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,20 +53,10 @@ public final class ShutdownFile {
       } catch (IOException exception) {
         LOGGER.debug(
             "cannot write file={}, releasing space of file={}", path, reserveName, exception);
-        releaseSpace(path.resolveSibling(reserveName), content.length + FILE_OVERHEAD_BYTES);
+        SpaceReserve.releasePart(
+            path.resolveSibling(reserveName), content.length + FILE_OVERHEAD_BYTES);
       }
     }
     DurableFiles.writeFile(path, content);
-  }
-
-  /** The rest of the reserve stays for the next start. */
-  private static void releaseSpace(Path reserve, long byteCount) throws IOException {
-    if (Files.exists(reserve)) {
-      try (var channel = FileChannel.open(reserve, StandardOpenOption.WRITE)) {
-        channel.truncate(Math.max(0, channel.size() - byteCount));
-        // A journaling file system reuses the blocks only after the truncation is durable.
-        channel.force(/* metaData= */ true);
-      }
-    }
   }
 }
