@@ -49,7 +49,8 @@ final class UpgradeIT {
   @Test
   @Timeout(value = 30, unit = MINUTES)
   void upgradesRollsBackAndFinalizesUnderLoad(@TempDir Path directory) throws Exception {
-    try (var started = new MixedCluster(directory, /* nodeCount= */ 6, /* logCount= */ 2)) {
+    try (var started =
+        new MixedCluster(directory, /* nodeCount= */ 6, /* logCount= */ 2, /* gatewayCount= */ 0)) {
       cluster = started;
       layout = cluster.getLayout();
       cluster.startServers(layout.getProcesses(), PREVIOUS);

@@ -48,17 +48,18 @@ public final class MixedCluster implements AutoCloseable {
   /**
    * The previous release creates the configuration, the certificates and the topic {@code default}.
    */
-  public MixedCluster(Path directory, int nodeCount, int logCount)
+  public MixedCluster(Path directory, int nodeCount, int logCount, int gatewayCount)
       throws IOException, GeneralSecurityException {
     var previous =
         new Cli(buildPreviousRelease(), directory, Map.of("CHAINLOG_JAVA_OPTS", JAVA_OPTIONS));
     // A reservation by the command would end at its exit, and leave a stopped server's ports free.
-    int basePort = Ports.reserveRange((nodeCount + CONTROLLER_COUNT) * MAX_PORTS_PER_SERVER);
+    int basePort =
+        Ports.reserveRange((nodeCount + CONTROLLER_COUNT + gatewayCount) * MAX_PORTS_PER_SERVER);
     try {
       previous
           .runCommand(
-              "cluster start --secure --dir cluster --nodes %d --logs %d --base-port %d"
-                  .formatted(nodeCount, logCount, basePort))
+              "cluster start --secure --dir cluster --nodes %d --logs %d --gateways %d --base-port %d"
+                  .formatted(nodeCount, logCount, gatewayCount, basePort))
           .assertSuccess();
     } finally {
       previous.runCommand("cluster stop --dir cluster");
@@ -67,7 +68,7 @@ public final class MixedCluster implements AutoCloseable {
     credential =
         previous
             .runCommand(
-                "credential issue --authority cluster/authority --allow admin,read,append --topics * --client-id *")
+                "credential issue --authority cluster/authority --allow admin,read,append,archive --topics * --client-id *")
             .assertSuccess()
             .output()
             .strip();
@@ -186,7 +187,7 @@ public final class MixedCluster implements AutoCloseable {
     String role =
         layout.getNodes().contains(member)
             ? "node run --rack " + getRack(member)
-            : "controller run";
+            : layout.getGateways().contains(member) ? "gateway run" : "controller run";
     return "%s --skip-warm-up=true --config cluster/%s/%s"
         .formatted(role, member.getId(), member.getConfigurationFile().getFileName());
   }
