@@ -440,6 +440,7 @@ final class ModelNode implements PollConnection {
                     comparedHolders,
                     List.of(),
                     null,
+                    List.of(),
                     List.of())));
     var descriptor =
         new NodeDescriptor(

@@ -139,6 +139,17 @@ public final class EpochHistory {
             new LogPosition(next.previous.epoch, next.offset));
   }
 
+  /** Returns the first markers of the last {@code maxCount} terms, in order. */
+  public List<LogPosition> listLastTermStarts(int maxCount) {
+    var starts = new ArrayList<LogPosition>(maxCount);
+    for (EpochHistory node = termStart;
+        node.markerCount > 0 && starts.size() < maxCount;
+        node = node.previous.termStart) {
+      starts.add(node.getLastMarkerPosition());
+    }
+    return starts.reversed();
+  }
+
   /** Adds {@code markers}, and drops none. */
   public EpochHistory addMarkers(List<Marker> markers) {
     EpochHistory history = this;

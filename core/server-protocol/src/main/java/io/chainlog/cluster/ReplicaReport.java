@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param archiveEnd from a reference: the result of the {@link ArchiveSearch} in {@code epoch}
  * @param unreadableIdRanges from a first member: the first trimmed offsets whose highest request
  *     ids are only in bad objects of the archive. It gives them up only after a loss names them.
+ * @param termStarts the first markers of its last terms, in order; empty if it is rebuilt
  */
 public record ReplicaReport(
     int logId,
@@ -55,10 +56,14 @@ public record ReplicaReport(
     List<NodeIdentity> comparedHolders,
     @SinceVersion(ClusterVersion.RELEASE_1_2) List<SenderRate> heaviestSenders,
     @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable ArchiveEnd archiveEnd,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) List<OffsetRange> unreadableIdRanges) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) List<OffsetRange> unreadableIdRanges,
+ @SinceVersion(ClusterVersion.RELEASE_1_3) List<LogPosition> termStarts) {
 
   /** The longest {@code missingRanges}. */
   public static final int MAX_RANGE_COUNT = 128;
+
+  /** The longest {@code termStarts}. */
+  public static final int MAX_TERM_COUNT = 3;
 
   /**
    * Orders replicas by how much of the log they have. A rebuilt one counts only up to its commit

@@ -1,5 +1,7 @@
 package io.chainlog.controller.admin;
 
+import java.util.Collections;
+import java.util.Set;
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.ClusterVersion;
@@ -345,7 +347,9 @@ public final class Adoption {
           other ->
               other.epoch() == loss.epoch()
                   && other.ranges().equals(loss.ranges())
-                  && other.gapEndOffset() == loss.gapEndOffset());
+                  && other.gapEndOffset() == loss.gapEndOffset()
+                  && (other.resumePosition().epoch() == other.epoch())
+                      == (loss.resumePosition().epoch() == loss.epoch()));
       losses.add(
           new DataLoss(
               loss.epoch(),
@@ -356,6 +360,9 @@ public final class Adoption {
               loss.resumesAtArchiveEnd()));
     }
     var witnesses = new LinkedHashMap<>(reports.getOrDefault(logId, Map.of()));
+    // An earlier adoption has hidden nothing if the log has not run since.
+    List<DataLoss> undecidedLosses = losses.stream().filter(Adoption::isUndecided).toList();
+    losses.removeIf(loss -> loss.hidesSuffix(undecidedLosses));
     // Disowned epochs are the log's best history unless it has run in a later one.
     losses.removeIf(
         loss ->
@@ -389,24 +396,29 @@ public final class Adoption {
     }
 
     OffsetReservation reservation = topic.reservation();
+    AdoptionGaps.Risk risk =
+        request.fromBackup()
+            ? AdoptionGaps.Risk.LOST_CHAIN
+            : AdoptionGaps.assessEnd(
+                topic,
+                witnesses.values(),
+                lostDiskCount,
+                earlierLostDisks.getOrDefault(logId, List.of()));
     long gapEndOffset =
-        reservation != null
-                && !witnesses.isEmpty()
-                && (request.fromBackup()
-                    || AdoptionGaps.mayHaveLostEnd(
-                        topic,
-                        witnesses.values(),
-                        lostDiskCount,
-                        earlierLostDisks.getOrDefault(logId, List.of())))
+        reservation != null && !witnesses.isEmpty() && risk != AdoptionGaps.Risk.NONE
             ? reservation.endOffset()
             : 0;
-    losses.add(
+    var lostEnd =
         new DataLoss(
             lastEpoch + 1,
             UNDECIDED_POSITION,
             List.of(),
             witnesses.keySet().stream().map(NodeIdentity::incarnation).toList(),
-            gapEndOffset));
+            gapEndOffset);
+    losses.add(lostEnd);
+    if (gapEndOffset > 0 && risk == AdoptionGaps.Risk.LOST_CHAIN) {
+      hideUnconfirmedEntries(topic, editor.buildLog().formatName(), witnesses, lostEnd, losses);
+    }
     witnesses.values().stream()
         .max(Comparator.comparing(ReplicaReport::durablePosition))
         .ifPresent(longest -> editor.raiseTrimOffset(longest.startOffset()));
@@ -436,6 +448,23 @@ public final class Adoption {
     }
     changes.add(new Change.PutLog(log, state.hasLog(logId) ? CAUSE : null));
     changes.add(new Change.ResetCommitOffset(logId, commitOffset));
+  }
+
+  private void hideUnconfirmedEntries(
+      TopicDescriptor topic,
+      String logName,
+      Map<NodeIdentity, ReplicaReport> witnesses,
+      DataLoss lostEnd,
+      Set<DataLoss> losses) {
+    long fromOffset = UnconfirmedEntries.findFirstOffset(witnesses.values(), topic.chainLength());
+    Map.Entry<NodeIdentity, ReplicaReport> longest =
+        Collections.max(witnesses.entrySet(), Map.Entry.comparingByValue(ReplicaReport.LENGTH_ORDER));
+    long endOffset = longest.getValue().endPosition().offset();
+    if (fromOffset < endOffset) {
+      losses.add(lostEnd.createHiddenSuffix(fromOffset));
+      effects.add(
+          UnconfirmedEntries.describeRange(logName, longest.getKey().nodeId(), fromOffset, endOffset));
+    }
   }
 
   /**

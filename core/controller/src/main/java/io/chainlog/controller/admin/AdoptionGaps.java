@@ -10,6 +10,15 @@ import java.util.List;
 
 /** Keeps an {@link Adoption} from assigning an offset that a lost history may have assigned. */
 final class AdoptionGaps {
+  /** What may have taken the end of a log. */
+  enum Risk {
+    NONE,
+    /** Its only remaining disk may lack synced writes. */
+    OLD_DISK,
+    /** A later chain may have run without any remaining disk. */
+    LOST_CHAIN
+  }
+
   private AdoptionGaps() {}
 
   /** Lost decisions may have raised the reservation. {@code endOffset} is the highest known. */
@@ -22,13 +31,13 @@ final class AdoptionGaps {
   }
 
   /**
-   * Returns whether the log may have committed entries that none of the {@code witnesses} has. The
-   * lost table alone knew on which disks its chains were.
+   * Returns why the log may have committed entries that none of the {@code witnesses} has. The lost
+   * table alone knew on which disks its chains were.
    *
    * @param adoptionDiskCount the directories that the adoption itself gives up
    * @param earlierLosses the catalog's entries for this log
    */
-  static boolean mayHaveLostEnd(
+  static Risk assessEnd(
       TopicDescriptor topic,
       Collection<ReplicaReport> witnesses,
       int adoptionDiskCount,
@@ -45,7 +54,7 @@ final class AdoptionGaps {
             .count();
     // The head of a later epoch would have needed one of them to leave this one.
     if (runningCount >= topic.chainLength()) {
-      return false;
+      return Risk.NONE;
     }
     int earlierDiskCount =
         earlierLosses.stream()
@@ -58,6 +67,9 @@ final class AdoptionGaps {
     // A restarted disk may be an old image, and nothing contradicts a single one.
     boolean reliesOnOneRestartedDisk =
         lastMembers.size() == 1 && lastMembers.getFirst().epoch() == 0;
-    return lostDiskCount >= (reliesOnOneRestartedDisk ? 1 : topic.minChainLength());
+    if (lostDiskCount >= topic.minChainLength()) {
+      return Risk.LOST_CHAIN;
+    }
+    return reliesOnOneRestartedDisk && lostDiskCount > 0 ? Risk.OLD_DISK : Risk.NONE;
   }
 }

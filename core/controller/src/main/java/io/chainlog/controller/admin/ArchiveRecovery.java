@@ -108,6 +108,11 @@ public final class ArchiveRecovery {
             .toList();
     var losses = new ArrayList<DataLoss>();
     for (DataLoss loss : view.log().dataLosses()) {
+      // The archive proves that such an epoch has run, and its entries replace a hidden suffix.
+      if ((loss.disownsOnlyEpochs() && end.position().epoch() < loss.epoch())
+          || (loss.epoch() >= search.lossEpoch() && loss.hidesSuffix(view.log().dataLosses()))) {
+        continue;
+      }
       boolean isPending =
           Adoption.isUndecided(loss)
               || (loss.epoch() >= search.lossEpoch()

@@ -152,12 +152,24 @@ final class DataLossAcceptance {
         usesArchive
             ? new LogPosition(ownEnd.epoch(), archivedOffset)
             : survivor == null ? LogPosition.ZERO : recovery.getPosition(survivor);
-    if (position.offset() < request.minResumeOffset()) {
+    OffsetReservation reservation = view.topic().reservation();
+    long gapEndOffset = reservation == null ? 0 : reservation.endOffset();
+    // The search of the archive replaces any of its entries that the survivor has differently.
+    long unconfirmedOffset =
+        survivor == null || survivor.report() == null || usesArchive
+            ? UnconfirmedEntries.NO_OFFSET
+            : Math.max(
+                archivedOffset,
+                UnconfirmedEntries.findFirstOffset(view, survivor.getIdentity(), survivor.report()));
+    boolean hidesSuffix = gapEndOffset > 0 && unconfirmedOffset < ownEnd.offset();
+    long resumeOffset =
+        hidesSuffix ? Math.min(unconfirmedOffset, position.offset()) : position.offset();
+    if (resumeOffset < request.minResumeOffset()) {
       throw AdminException.rejectState(
           "log %s would now resume at offset %d, %s; repeat the preview"
               .formatted(
                   view.log().formatName(),
-                  position.offset(),
+                  resumeOffset,
                   request.minResumeOffset() == Long.MAX_VALUE
                       ? "and no resume offset was accepted"
                       : "below the accepted offset " + request.minResumeOffset()));
@@ -197,11 +209,9 @@ final class DataLossAcceptance {
     }
 
     checkLostEntryCount(request, view, lost);
-    OffsetReservation reservation = view.topic().reservation();
-    long gapEndOffset = reservation == null ? 0 : reservation.endOffset();
     var effects =
         new ArrayList<>(
-            DataLossEffects.listEffects(view, identity.nodeId(), position, gapEndOffset));
+            DataLossEffects.listEffects(view, identity.nodeId(), position, resumeOffset, gapEndOffset));
     LogEditor editor =
         view.log()
             .editLog()
@@ -226,7 +236,12 @@ final class DataLossAcceptance {
                   view.topic().archive().url()));
     }
     if (survivor != null) {
-      if (!usesArchive) {
+      if (hidesSuffix) {
+        editor.hideSuffix(unconfirmedOffset);
+        effects.add(
+            UnconfirmedEntries.describeRange(
+                view.log().formatName(), identity.nodeId(), unconfirmedOffset, ownEnd.offset()));
+      } else if (unconfirmedOffset < ownEnd.offset()) {
         effects.addAll(DataLossEffects.listSuffixEffects(view, survivor));
       }
       effects.addAll(DataLossEffects.listRangeEffects(view, survivor, lost));
@@ -245,7 +260,7 @@ final class DataLossAcceptance {
     if (request.preview()) {
       effects.add(
           "--yes requires --resume-offset %d%s."
-              .formatted(position.offset(), formatLostEntriesFlag(lost)));
+              .formatted(resumeOffset, formatLostEntriesFlag(lost)));
       // The resume offset does not show how many entries follow it.
       LogRecord previewed = view.log().editLog().recordLossPreview(position).buildLog();
       return new AdminOutcome(
@@ -255,7 +270,7 @@ final class DataLossAcceptance {
     // If the reference restarts before it has reached the archive's end, no recovery resumes below
     // it.
     long commitOffset =
-        usesArchive ? archivedOffset : Math.min(position.offset(), view.recordedCommitOffset());
+        usesArchive ? archivedOffset : Math.min(resumeOffset, view.recordedCommitOffset());
     return AdminOutcome.createResult(
         false,
         List.of(

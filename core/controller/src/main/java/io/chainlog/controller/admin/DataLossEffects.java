@@ -18,8 +18,7 @@ final class DataLossEffects {
 
   /** Returns the summary, and then one sentence for each node that has or may have more. */
   static List<String> listEffects(
-      ChainView view, String survivorId, LogPosition position, long gapEndOffset) {
-    long resumeOffset = position.offset();
+      ChainView view, String survivorId, LogPosition position, long resumeOffset, long gapEndOffset) {
     // The recorded offset is up to a second old, so a replica may know a higher one.
     long commitOffset = view.recordedCommitOffset();
     var holderEffects = new ArrayList<String>();
@@ -56,7 +55,7 @@ final class DataLossEffects {
     return effects;
   }
 
-  /** A later epoch may have committed other entries at the survivor's uncommitted offsets. */
+  /** Below cluster version 4, a log has no gaps, so it keeps the survivor's unconfirmed entries. */
   static List<String> listSuffixEffects(ChainView view, ReplicaView survivor) {
     ReplicaReport report = survivor.report();
     if (report == null

@@ -1,5 +1,6 @@
 package io.chainlog.controller.planning;
 
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
@@ -16,12 +17,19 @@ final class ReportRecorder {
   /** Records the latest epoch that one of its members has seen commit. */
   static LogRecord recordActivation(ChainView view) {
     for (EpochRecord epoch : view.log().epochs().reversed()) {
-      if (epoch.epoch() > view.log().activeEpoch()
-          && epoch.members().stream()
-              .filter(view::isRegistered)
-              .map(view::getReplica)
-              .anyMatch(member -> member.hasStatus(epoch.epoch(), ReplicaReport.Status.ACTIVE))) {
-        return view.log().editLog().recordActivation(epoch.epoch()).buildLog();
+      if (epoch.epoch() <= view.log().activeEpoch()) {
+        break;
+      }
+      for (NodeIdentity member : epoch.members()) {
+        ReplicaReport report =
+            view.isRegistered(member) ? view.getReplica(member).findReport(epoch.epoch()) : null;
+        if (report != null && report.status() == ReplicaReport.Status.ACTIVE) {
+          return view.log()
+              .editLog()
+              .recordActivation(epoch.epoch())
+              .recordCommittedTerms(report.termStarts())
+              .buildLog();
+        }
       }
     }
     return view.log();

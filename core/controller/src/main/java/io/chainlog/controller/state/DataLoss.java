@@ -1,5 +1,6 @@
 package io.chainlog.controller.state;
 
+import java.util.Collection;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.LogPosition;
@@ -37,6 +38,27 @@ public record DataLoss(
       List<Long> witnessIncarnations,
       long gapEndOffset) {
     this(epoch, resumePosition, ranges, witnessIncarnations, gapEndOffset, false);
+  }
+
+  /**
+   * Returns the record that extends this lost end down to {@code fromOffset}. The replicas keep
+   * their entries there, so none of them diverges.
+   */
+  public DataLoss createHiddenSuffix(long fromOffset) {
+    return new DataLoss(
+        epoch, new LogPosition(epoch, fromOffset), List.of(), List.of(), gapEndOffset);
+  }
+
+  /** Returns whether it is the result of {@link #createHiddenSuffix} for one of {@code losses}. */
+  public boolean hidesSuffix(Collection<DataLoss> losses) {
+    return losses.stream().anyMatch(this::isHiddenSuffixOf);
+  }
+
+  public boolean isHiddenSuffixOf(DataLoss lostEnd) {
+    return gapEndOffset > 0
+        && lostEnd.ranges.isEmpty()
+        && lostEnd.resumePosition.epoch() != lostEnd.epoch
+        && equals(lostEnd.createHiddenSuffix(resumePosition.offset()));
   }
 
   /** Returns whether it is from {@link LogEditor#disownLaterEpochs}, and gives up no offset. */

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a changed {@link LogRecord}, in which every member and every learner is a holder. */
 public final class LogEditor {
+  private static final int MAX_COMMITTED_TERM_COUNT = 8;
+
   private final LogRecord original;
   private final SortedSet<String> holders;
   private final List<DeletionOrder> deletions;
@@ -39,6 +41,7 @@ public final class LogEditor {
   private @Nullable LogPosition lossPreviewPosition;
   private List<OffsetRange> lostRanges;
   private List<OffsetRange> acceptedLosses;
+  private List<LogPosition> committedTermStarts;
   private boolean outOfSpace;
   private @Nullable LogPosition referencePosition;
   private @Nullable ReplicaMove move;
@@ -68,6 +71,7 @@ public final class LogEditor {
     referencePosition = log.referencePosition();
     move = log.move();
     archive = log.archive();
+    committedTermStarts = log.committedTermStarts();
     archiveHistoryId = chain.repairs().archiveHistoryId();
     archivePosition = chain.repairs().archivePosition();
     archiveSearch = chain.repairs().archiveSearch();
@@ -89,6 +93,11 @@ public final class LogEditor {
     learners = learners.stream().filter(learner -> !identities.contains(learner)).toList();
     epochs.removeIf(earlier -> Set.copyOf(earlier.members()).equals(Set.copyOf(identities)));
     epochs.add(new EpochRecord(epoch, identities));
+    // Only now, because a search of the archive may have confirmed or replaced these entries.
+    dataLosses.stream()
+        .filter(loss -> loss.hidesSuffix(dataLosses))
+        .map(loss -> OffsetRanges.createRanges(loss.resumePosition().offset(), loss.gapEndOffset()))
+        .forEach(this::addAcceptedLosses);
     return this;
   }
 
@@ -185,6 +194,18 @@ public final class LogEditor {
     return this;
   }
 
+  /** {@code termStarts} are the last ones of a member of the epoch that has just become active. */
+  public LogEditor recordCommittedTerms(List<LogPosition> termStarts) {
+    int index = termStarts.isEmpty() ? -1 : committedTermStarts.indexOf(termStarts.getFirst());
+    // Without an overlap, a term between the two lists could be missing.
+    var starts = new ArrayList<>(committedTermStarts.subList(0, Math.max(0, index)));
+    starts.addAll(termStarts);
+    committedTermStarts =
+        List.copyOf(
+            starts.subList(Math.max(0, starts.size() - MAX_COMMITTED_TERM_COUNT), starts.size()));
+    return this;
+  }
+
   /** Names {@code process} in every epoch that lists an earlier process of its data directory. */
   public LogEditor trustProcess(NodeIdentity process) {
     epochs.replaceAll(
@@ -258,6 +279,12 @@ public final class LogEditor {
             List.of(),
             List.of(),
             range.toOffset()));
+  }
+
+  /** Follows {@link #resetToReplica}; see {@link DataLoss#createHiddenSuffix}. */
+  public LogEditor hideSuffix(long fromOffset) {
+    dataLosses.add(dataLosses.getLast().createHiddenSuffix(fromOffset));
+    return this;
   }
 
   public LogEditor addAcceptedLosses(List<OffsetRange> ranges) {
@@ -394,6 +421,7 @@ public final class LogEditor {
         List.copyOf(copyTargets.values()),
         lossPreviewEpoch,
         lossPreviewPosition,
-        archive);
+        archive,
+        committedTermStarts);
   }
 }

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param lossPreviewEpoch the fenced epoch of the last unconfirmed preview of a lost end, or 0
  * @param lossPreviewPosition where that preview resumed the log, or null
  * @param archive null until an archiver reports
+ * @param committedTermStarts the first markers of the last terms up to {@code activeEpoch}, in
+ *     order. After a loss they show which entries of a former member have committed.
  */
 public record LogRecord(
     String topic,
@@ -38,7 +40,8 @@ public record LogRecord(
     @JsonProperty(defaultValue = "[]") List<CopyTarget> copyTargets,
     @JsonProperty(defaultValue = "0") long lossPreviewEpoch,
     @JsonProperty(defaultValue = "null") @Nullable LogPosition lossPreviewPosition,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable ArchiveProgress archive) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable ArchiveProgress archive,
+ @SinceVersion(ClusterVersion.RELEASE_1_3) List<LogPosition> committedTermStarts) {
 
   /** Returns an empty log. */
   public static LogRecord createLog(
@@ -67,7 +70,8 @@ public record LogRecord(
         List.of(),
         0,
         null,
-        null);
+        null,
+        List.of());
   }
 
   /** Returns whether the log may have committed entries that the preview did not count. */

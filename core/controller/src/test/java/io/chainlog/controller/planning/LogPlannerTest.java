@@ -351,6 +351,7 @@ class LogPlannerTest {
             List.of(),
             List.of(),
             null,
+            List.of(),
             List.of());
     var poll =
         new Poll(

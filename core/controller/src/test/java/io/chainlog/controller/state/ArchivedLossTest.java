@@ -70,6 +70,7 @@ class ArchivedLossTest {
         List.of(),
         List.of(),
         null,
+        List.of(),
         List.of());
   }
 }

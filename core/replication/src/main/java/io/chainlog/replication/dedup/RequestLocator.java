@@ -244,6 +244,10 @@ public final class RequestLocator {
                     != null;
         if (result instanceof LookupResult.Expired && comparedBytes > 0) {
           searchArchive();
+        } else if (isLost
+            && result instanceof LookupResult.Found found
+            && holders.isInLostEnd(found.entry().offset())) {
+          callback.accept(new LookupResult.Undecidable());
         } else {
           callback.accept(isLost ? new LookupResult.Expired() : result);
         }

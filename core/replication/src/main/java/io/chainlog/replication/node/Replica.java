@@ -401,7 +401,10 @@ final class Replica {
             ? List.of()
             : appends.getHeaviestSenders(),
         copier.getArchiveEnd(),
-        copier.listUnreadableIdRanges());
+        copier.listUnreadableIdRanges(),
+        log.isRebuilt() || node.getTable().getClusterVersion() < ClusterVersion.RELEASE_1_3
+            ? List.of()
+            : log.getEpochHistory().listLastTermStarts(ReplicaReport.MAX_TERM_COUNT));
   }
 
   /** The head's retention counts only its own entries, and it may have no space for older ones. */

@@ -1,5 +1,6 @@
 package io.chainlog.replication.node;
 
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
@@ -43,6 +44,11 @@ final class TableHolderDirectory implements HolderDirectory {
   @Override
   public List<OffsetRange> getAcceptedLosses() {
     return bounds.listAcceptedLosses();
+  }
+
+  @Override
+  public boolean isInLostEnd(long offset) {
+    return OffsetRanges.findRange(bounds.listSkippedRanges(), offset) != null;
   }
 
   @Override

@@ -134,6 +134,7 @@ public final class SyntheticNode {
         List.of(),
         List.of(),
         null,
+        List.of(),
         List.of());
   }
 

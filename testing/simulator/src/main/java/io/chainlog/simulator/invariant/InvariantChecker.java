@@ -1,5 +1,7 @@
 package io.chainlog.simulator.invariant;
 
+import java.util.stream.Collectors;
+import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
@@ -103,10 +105,9 @@ public final class InvariantChecker {
       update.catalog().deletedTopics().stream()
           .flatMap(topic -> topic.logIds().stream())
           .forEach(logId -> getLog(logId).recordDeletion());
-      update
-          .catalog()
-          .losses()
-          .forEach(loss -> getLog(loss.logId()).recordResumeOffset(loss.gapEndOffset()));
+      update.catalog().losses().stream()
+          .collect(Collectors.groupingBy(Catalog.AcceptedLoss::logId))
+          .forEach((logId, losses) -> getLog(logId).setAcceptedLosses(losses));
     }
     for (ChainConfiguration chain : update.chains()) {
       ReferenceLog log = getLog(chain.logId());
@@ -194,7 +195,7 @@ public final class InvariantChecker {
       }
       OffsetRange skipped = cursor.log.findSkippedRange(cursor.commitOffset);
       if (skipped != null) {
-        checkSkippedRange(node, replica, skipped);
+        checkSkippedRange(node, replica, cursor.log, skipped);
         cursor.commitOffset = Math.min(checkedOffset, skipped.toOffset());
         continue;
       }
@@ -207,9 +208,9 @@ public final class InvariantChecker {
     }
   }
 
-  private static void checkSkippedRange(ObservedNode node, LogStore replica, OffsetRange range) {
+  private static void checkSkippedRange(ObservedNode node, LogStore replica, ReferenceLog log, OffsetRange range) {
     if (!OffsetRanges.intersectRanges(
-            replica.listEntryRanges(replica.getCommitOffset()), List.of(range))
+            replica.listEntryRanges(replica.getCommitOffset()), OffsetRanges.subtractRanges(List.of(range), log.getHiddenRanges()))
         .isEmpty()) {
       throw new PromiseViolationError(
           "P3",
@@ -242,7 +243,9 @@ public final class InvariantChecker {
 
   private void commitNextBatch(ObservedNode node, LogStore replica, ReferenceLog log) {
     long firstOffset = log.getCommitOffset();
-    OffsetRange gap = OffsetRanges.findRange(replica.getGapRanges(), firstOffset);
+    OffsetRange gap =
+        OffsetRanges.findRange(
+            OffsetRanges.mergeRanges(replica.getGapRanges(), log.getHiddenRanges()), firstOffset);
     if (gap != null) {
       log.addGap(gap.toOffset());
       rareStates.countState(RareState.OFFSETS_SKIPPED);

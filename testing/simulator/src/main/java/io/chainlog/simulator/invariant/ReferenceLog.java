@@ -1,5 +1,7 @@
 package io.chainlog.simulator.invariant;
 
+import io.chainlog.protocol.EntryFormat;
+import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
@@ -49,6 +51,11 @@ public final class ReferenceLog {
 
   private List<OffsetRange> destroyedRanges = List.of();
   private List<OffsetRange> lostRanges = List.of();
+
+  /** The lost ends in which replicas keep unconfirmed entries, which no client may get. */
+  private List<OffsetRange> hiddenRanges = List.of();
+
+  private List<Catalog.AcceptedLoss> acceptedLosses = List.of();
   private List<OffsetRange> archiveOnlyRanges = List.of();
   private boolean deletionRequested;
   private boolean deleted;
@@ -312,7 +319,63 @@ public final class ReferenceLog {
     return configurations.values();
   }
 
+  /** Returns the lost end around {@code offset} in which replicas may keep unconfirmed entries. */
+  public @Nullable OffsetRange findHiddenRange(long offset) {
+    return OffsetRanges.findRange(hiddenRanges, offset);
+  }
+
+  /** Returns whether the request has no committed entry, and a replica may have a hidden one. */
+  boolean isInHiddenRange(RequestKey key) {
+    if (findEntry(key) != null || hiddenRanges.isEmpty()) {
+      return false;
+    }
+    return replicatedBatches.values().stream()
+        .filter(batch -> !batch.isGap() && findHiddenRange(batch.getFirstOffset()) != null)
+        .anyMatch(batch -> listKeys(batch).contains(key));
+  }
+
+  private static List<RequestKey> listKeys(RecordBatch batch) {
+    var keys = new ArrayList<RequestKey>();
+    int entryIndex = RecordBatch.HEADER_BYTES;
+    for (long offset = batch.getFirstOffset(); offset < batch.getEndOffset(); offset++) {
+      keys.add(RequestKey.parseKey(batch.getBytes(), entryIndex));
+      entryIndex += EntryFormat.getEntryLength(batch.getBytes(), entryIndex);
+    }
+    return keys;
+  }
+
+  List<OffsetRange> getHiddenRanges() {
+    return hiddenRanges;
+  }
+
+  void setAcceptedLosses(List<Catalog.AcceptedLoss> losses) {
+    acceptedLosses = losses;
+    losses.forEach(loss -> recordResumeOffset(loss.gapEndOffset()));
+  }
+
+  private void recordHiddenRanges(ChainConfiguration configuration) {
+    for (Catalog.AcceptedLoss loss : acceptedLosses) {
+      long fromOffset = loss.resumePosition().offset();
+      if (loss.resumePosition().epoch() == loss.epoch()
+          && loss.ranges().isEmpty()
+          && loss.gapEndOffset() == resumeOffset
+          && fromOffset < resumeOffset
+          && findHiddenRange(resumeOffset - 1) == null
+          && commitOffset < resumeOffset
+          && OffsetRanges.findRange(configuration.repairs().acceptedLosses(), fromOffset) != null) {
+        if (findEntryAtOrAfter(fromOffset) != null) {
+          throw new PromiseViolationError(
+              "P1", "logId=%d hid the committed offset=%d".formatted(logId, fromOffset));
+        }
+        hiddenRanges =
+            OffsetRanges.mergeRanges(
+                hiddenRanges, OffsetRanges.createRanges(fromOffset, resumeOffset));
+      }
+    }
+  }
+
   void addConfiguration(ChainConfiguration configuration) {
+    recordHiddenRanges(configuration);
     configurations.put(configuration.epoch(), configuration);
     trimOffset = Math.max(trimOffset, configuration.trimOffset());
     lostRanges = OffsetRanges.mergeRanges(lostRanges, configuration.repairs().lostRanges());

@@ -89,7 +89,7 @@ final class RequestOccupiesOneOffset extends Invariant {
         != ExpiringClientIds.NO_EXPIRY) {
       return true; // Only a scenario test uses such ids, and it checks the time.
     }
-    if (log.isKnownOnlyFromEarlierIds(key)) {
+    if (log.isKnownOnlyFromEarlierIds(key) || log.isInHiddenRange(key)) {
       return true;
     }
     return (log.findEntry(key) == null || mayBeExpired(log, key))

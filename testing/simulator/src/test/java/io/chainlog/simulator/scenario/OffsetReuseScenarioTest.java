@@ -71,37 +71,6 @@ class OffsetReuseScenarioTest extends Scenario {
     assertThat(appendEntry(createRequestId())).isEqualTo(3);
   }
 
-  /** The former head's disk would be equal if the later chain had acknowledged its entry. */
-  @RepeatedTest(1)
-  @ExpectedFailure(bug = "unconfirmed-entries-after-loss", message = "second entry at an offset")
-  void keepsNoUnconfirmedEntryAtAnOffsetThatTheLostChainHasAssigned() {
-    startChain(3);
-    runFor(2_000);
-    dropRecordsFrom(nodeA);
-    sendAppend(nodeA, createRequestId());
-    waitUntilDurable(nodeA, 4);
-    isolateFromServers(nodeA);
-    waitForMembers(nodeB, nodeC);
-    assertThat(appendEntry(createRequestId())).isEqualTo(3);
-    runFor(1_000);
-    List.of(nodeB, nodeC).forEach(SimulatedNode::wipeDisk);
-    log.recordLostEnd(3);
-    cluster.getNodes().forEach(SimulatedNode::startProcess);
-    network.healNetwork();
-    runFor(3_000);
-
-    String violation = "";
-    try {
-      acceptLostEnd();
-      appendEntries(1);
-    } catch (PromiseViolationError error) {
-      assertThat(error).hasMessageContaining("offset=3").hasMessageContaining("reuses the offset");
-      violation = error.getMessage();
-    }
-
-    assertThat(violation).as("second entry at an offset").isEmpty();
-  }
-
   @RepeatedTest(SEED_COUNT)
   void answersNoReadBeforeTheGapHasCommitted() {
     leaveOldDiskOfHead();

@@ -1,0 +1,119 @@
+package io.chainlog.controller.admin;
+
+import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.controller.planning.ChainView;
+import io.chainlog.controller.planning.ReplicaView;
+import io.chainlog.controller.state.EpochRecord;
+import io.chainlog.controller.state.LogRecord;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Finds the offset from which a lost history may have committed other entries than the replica from
+ * which a log resumes. The replica keeps that suffix on its disk, and no node serves it.
+ */
+final class UnconfirmedEntries {
+  /** The result if no lost history can differ from the replica. */
+  static final long NO_OFFSET = Long.MAX_VALUE;
+
+  private UnconfirmedEntries() {}
+
+  /** Returns the first unconfirmed offset of the survivor of an accepted loss. */
+  static long findFirstOffset(ChainView view, NodeIdentity survivor, ReplicaReport report) {
+    LogRecord log = view.log();
+    long lastEpoch = report.endPosition().epoch();
+    if (lastEpoch < log.activeEpoch() && !hasCommittedLastTerm(log, report)) {
+      return Math.max(report.commitOffset(), findCommonOffset(log.committedTermStarts(), report));
+    }
+    // The replica is a prefix of these processes' logs, as long as one of them is the head.
+    long previousEpoch = Math.max(lastEpoch, log.activeEpoch());
+    List<NodeIdentity> upstream = listUpstreamMembers(log, previousEpoch, survivor);
+    if (lastEpoch < previousEpoch) {
+      upstream = upstream.stream().limit(1).toList();
+    }
+    for (EpochRecord epoch : log.epochs()) {
+      if (epoch.epoch() <= Math.max(lastEpoch, log.activeEpoch())) {
+        continue;
+      }
+      upstream =
+          epoch.epoch() == previousEpoch + 1
+              ? epoch.members().stream().limit(1).filter(upstream::contains).toList()
+              : List.of();
+      previousEpoch = epoch.epoch();
+      if (upstream.isEmpty() && mayHaveCommitted(view, epoch)) {
+        // An adoption clears the active epoch, and keeps an offset that may be of another history.
+        return Math.max(
+            report.commitOffset(), log.activeEpoch() > 0 ? view.recordedCommitOffset() : 0);
+      }
+    }
+    return NO_OFFSET;
+  }
+
+  /**
+   * Returns the first unconfirmed offset of an adoption, which knows no chain. Every later head has
+   * an entry that as many replicas hold as a chain has members.
+   */
+  static long findFirstOffset(Collection<ReplicaReport> witnesses, int chainLength) {
+    List<LogPosition> positions =
+        witnesses.stream()
+            .map(ReplicaReport::durablePosition)
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    long replicatedOffset =
+        positions.size() >= chainLength
+                && positions.get(chainLength - 1).epoch() == positions.getFirst().epoch()
+            ? positions.get(chainLength - 1).offset()
+            : 0;
+    return witnesses.stream()
+        .mapToLong(ReplicaReport::commitOffset)
+        .reduce(replicatedOffset, Math::max);
+  }
+
+  static String describeRange(String logName, String nodeId, long fromOffset, long toOffset) {
+    return "Log %s gives up offsets %d to %d of node %s, because a lost chain may have acknowledged other entries there. They stay on its disk for chainlog node dump, and a retry of one gets REQUEST_UNDECIDABLE."
+        .formatted(logName, fromOffset, toOffset - 1, nodeId);
+  }
+
+  private static boolean hasCommittedLastTerm(LogRecord log, ReplicaReport report) {
+    return !report.termStarts().isEmpty()
+        && !log.committedTermStarts().isEmpty()
+        && report.termStarts().getLast().equals(log.committedTermStarts().getLast());
+  }
+
+  /** Returns where the replica leaves the committed history, or 0 if they show no common term. */
+  private static long findCommonOffset(List<LogPosition> committedStarts, ReplicaReport report) {
+    long termEndOffset = report.endPosition().offset();
+    for (LogPosition start : report.termStarts().reversed()) {
+      int index = committedStarts.indexOf(start);
+      if (index >= 0 && index + 1 < committedStarts.size()) {
+        return Math.min(termEndOffset, committedStarts.get(index + 1).offset());
+      }
+      termEndOffset = start.offset();
+    }
+    return 0;
+  }
+
+  /** Returns the head of {@code epoch} and the members before {@code survivor}, if it is recorded. */
+  private static List<NodeIdentity> listUpstreamMembers(
+      LogRecord log, long epoch, NodeIdentity survivor) {
+    List<NodeIdentity> members =
+        log.epochs().stream()
+            .filter(record -> record.epoch() == epoch)
+            .flatMap(record -> record.members().stream())
+            .toList();
+    int index = members.stream().map(NodeIdentity::storageId).toList().indexOf(survivor.storageId());
+    return members.stream().limit(Math.max(1, index)).toList();
+  }
+
+  /** No reporter has a later marker than the survivor, but only a running member proves that. */
+  private static boolean mayHaveCommitted(ChainView view, EpochRecord epoch) {
+    return view.replicas().values().stream()
+        .filter(holder -> holder.node().isLive() && !holder.isDiverged())
+        .filter(holder -> holder.findReport(view.getEpoch()) != null)
+        .map(ReplicaView::getIdentity)
+        .noneMatch(epoch.members()::contains);
+  }
+}

@@ -1,0 +1,178 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.protocol.DeletedOffsetMessage;
+import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.LogGap;
+import io.chainlog.protocol.LostEndMessage;
+import io.chainlog.protocol.RecordBatch;
+import io.chainlog.protocol.Request;
+import io.chainlog.protocol.Response;
+import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.fault.RecordDamage;
+import io.chainlog.simulator.invariant.PromiseViolationError;
+import io.chainlog.simulator.invariant.RequestKey;
+import io.chainlog.simulator.runtime.Network;
+import io.chainlog.simulator.workload.Payloads;
+import io.chainlog.storage.LogStore;
+import io.chainlog.storage.memory.MemoryDirectory;
+import io.chainlog.testkit.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** A log that resumes from a former member serves its committed entries, and no others. */
+class UnconfirmedEntryScenarioTest extends Scenario {
+  private long unconfirmedRequestId;
+
+  /** Leaves an entry at {@code offset} that only the head has. */
+  private void storeOnlyOnHead(long offset) {
+    dropRecordsFrom(nodeA);
+    unconfirmedRequestId = createRequestId();
+    sendAppend(nodeA, unconfirmedRequestId);
+    waitUntilDurable(nodeA, offset + 1);
+  }
+
+  private void replaceEntryOfHead(long offset) {
+    waitForMembers(nodeB, nodeC);
+    assertThat(appendEntry(createRequestId())).isEqualTo(offset);
+    runFor(1_000);
+  }
+
+  private void wipeLaterChain(long lostOffset) {
+    List.of(nodeB, nodeC).forEach(SimulatedNode::wipeDisk);
+    log.recordLostEnd(lostOffset);
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+    network.healNetwork();
+    runFor(3_000);
+  }
+
+  private void acceptLostEnd(long resumeOffset) {
+    long epoch = getChain().epoch();
+    operator.acceptLostEnd(0, resumeOffset, 0);
+    waitUntil("the loss is accepted", () -> getChain().epoch() > epoch);
+  }
+
+  private void assertEntryIsHidden(long offset) {
+    assertRecovery();
+    runFor(4_000);
+    for (SimulatedNode member : getMembers()) {
+      var range = (Response.OffsetRange) waitForResponse(queryOffsetRange(member));
+      assertThat(range.gaps().getFirst().fromOffset()).isEqualTo(offset);
+      assertThat(range.gaps()).allMatch(gap -> gap.kind() == LogGap.Kind.END);
+      Response response =
+          waitForResponse(
+              client.sendRequest(member, id -> new Request.Read(id, LOG_ID, offset, 1, 1000)));
+      assertThat(response.toString()).contains("OFFSET_LOST");
+    }
+    assertThat(getReplica(nodeA).listEntryRanges(offset + 1).getLast().toOffset())
+        .as("the end of the entries on the disk")
+        .isEqualTo(offset + 1);
+    assertThat(waitForResponse(sendAppend(getMembers().getFirst(), unconfirmedRequestId)).toString())
+        .contains("REQUEST_UNDECIDABLE");
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void hidesTheEntryThatTheLostChainHasReplaced() {
+    startChain(3);
+    runFor(2_000);
+    storeOnlyOnHead(3);
+    isolateFromServers(nodeA);
+    replaceEntryOfHead(3);
+    wipeLaterChain(3);
+
+    acceptLostEnd(3);
+
+    assertEntryIsHidden(3);
+    operator.setAdoptsNodeState(true);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getConsensus().restoreLog(0);
+    assertEntryIsHidden(3);
+  }
+
+  /** Only the recorded terms show that the entries above its stored commit offset have committed. */
+  @RepeatedTest(SEED_COUNT)
+  void keepsTheAcknowledgedEntriesOfACrashedHead() {
+    startChain(3);
+    runFor(2_000);
+    appendEntries(1);
+    nodeA.losePower();
+    replaceEntryOfHead(4);
+    wipeLaterChain(4);
+    assertThat(getReplica(nodeA).getCommitOffset()).isEqualTo(3);
+
+    acceptLostEnd(4);
+
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void keepsTheAcknowledgedEntriesOfACrashedTail() {
+    startChain(3);
+    runFor(2_000);
+    appendEntries(1);
+    nodeC.losePower();
+    waitForMembers(nodeA, nodeB);
+    appendEntries(1);
+    List.of(nodeA, nodeB).forEach(SimulatedNode::wipeDisk);
+    log.recordLostEnd(4);
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+    runFor(3_000);
+
+    acceptLostEnd(4);
+
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void hidesTheReplacedEntryInAnAdoption() {
+    startChain(3);
+    runFor(2_000);
+    storeOnlyOnHead(3);
+    isolateFromServers(nodeA);
+    replaceEntryOfHead(3);
+    operator.setAdoptsNodeState(true);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getConsensus().restoreLog(0);
+
+    wipeLaterChain(3);
+
+    assertEntryIsHidden(3);
+  }
+
+  /** The entry at offset 3 is above the followers' stored commit offsets, and on every disk. */
+  @RepeatedTest(SEED_COUNT)
+  void hidesTheEntryThatOnlyTheHeadOfABackupHas() {
+    startChain(3);
+    runFor(2_000);
+    appendEntries(1);
+    storeOnlyOnHead(4);
+    List<SimulatedNode> nodes = cluster.getNodes();
+    List<MemoryDirectory> backup =
+        nodes.stream().map(node -> node.getDirectory().copySyncedState()).toList();
+    isolateFromServers(nodeA);
+    replaceEntryOfHead(4);
+
+    nodes.forEach(SimulatedNode::losePower);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).rollBackDisk(backup.get(index));
+    }
+    log.recordLostEnd(4);
+    operator.setAdoptsNodeState(true);
+    operator.expectBackup();
+    cluster.getConsensus().restoreLog(0);
+    network.healNetwork();
+
+    assertEntryIsHidden(4);
+  }
+}
