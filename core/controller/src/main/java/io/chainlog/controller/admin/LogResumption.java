@@ -37,29 +37,20 @@ final class LogResumption {
       StaleStateGuard guard, long nowMs, long clusterTimeMs, boolean preview) {
     RestoreRecord confirmed = guard.confirmTable(nowMs, clusterTimeMs);
     List<String> downIds = confirmed.unverified().nodeIds();
-    var changes =
-        new ArrayList<>(
-            guard.planHaltEnd(
-                confirmed.editRecord(
-                    next ->
-                        next.unverified =
-                            downIds.isEmpty()
-                                ? UnverifiedState.NONE
-                                : new UnverifiedState(downIds, List.of(), clusterTimeMs)),
-                clusterTimeMs));
+    var logs = new ArrayList<LogRecord>();
     var effects = new ArrayList<>(List.of(WARNING));
     for (ChainView view : guard.getObservations().viewChains(nowMs)) {
       LogRecord trusted = trustRunningMembers(view);
       LogRecord log = trusted == null ? view.log() : trusted;
-      if (!downIds.isEmpty()) {
-        log = log.editLog().disownLaterEpochs(confirmed.baseEpoch()).buildLog();
-      }
-      if (!log.equals(view.log())) {
-        changes.add(new Change.PutLog(log, null));
-      }
+      logs.add(
+          downIds.isEmpty() ? log : log.editLog().disownLaterEpochs(confirmed.baseEpoch()).buildLog());
       effects.add(trusted == null ? formatFurtherWait(view) : formatEffect(view));
     }
-    return AdminOutcome.createResult(preview, changes, effects);
+    UnverifiedState unverified =
+        downIds.isEmpty() ? UnverifiedState.NONE : new UnverifiedState(downIds, List.of(), clusterTimeMs);
+    RestoreRecord restore = confirmed.editRecord(next -> next.unverified = unverified);
+    return AdminOutcome.createResult(
+        preview, guard.planHaltEnd(restore, logs, nowMs, clusterTimeMs), effects);
   }
 
   static AdminOutcome resumeLogs(ClusterState state, List<ChainView> views, boolean preview) {

@@ -54,6 +54,10 @@ final class RollbackSigns {
     return 2 * runningCount > witnesses.size();
   }
 
+  boolean haveAllSourcesRestarted(LogRecord log) {
+    return SuccessionRule.listSourceIds(log).stream().noneMatch(runningNodeIds::contains);
+  }
+
   /** Returns the polling sources of the logs that have none on its original files. */
   SortedSet<String> listCopiedSourceIds() {
     var nodeIds = new TreeSet<String>();

@@ -1,5 +1,7 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.controller.state.LogRecord;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
@@ -208,7 +210,7 @@ public final class StaleStateGuard {
                   .withRestore(restore.editRecord(record -> record.newerState = newerState))));
     }
     return hasAgreeingPolls(nowMs) && formatStatementAdvice(nowMs).isEmpty()
-        ? planHaltEnd(confirmTable(nowMs, clusterTimeMs), clusterTimeMs)
+        ? planHaltEnd(confirmTable(nowMs, clusterTimeMs), state.getLogs(), nowMs, clusterTimeMs)
         : planLostFinalization(nowMs);
   }
 
@@ -247,9 +249,24 @@ public final class StaleStateGuard {
         + resumption;
   }
 
-  List<Change> planHaltEnd(RestoreRecord next, long clusterTimeMs) {
+  /** {@code logs} are the table's, with any changes that the end of the halt makes to them. */
+  List<Change> planHaltEnd(RestoreRecord next, List<LogRecord> logs, long nowMs, long clusterTimeMs) {
     var changes = new ArrayList<Change>();
     changes.add(new Change.PutSettings(state.getSettings().withRestore(next)));
+    var signs = new RollbackSigns(state, observations.viewNodes(nowMs));
+    for (LogRecord log : logs) {
+      TopicDescriptor topic = state.getTopicOfLog(log).value();
+      // Only the archive can show that all disks are old. A read-only one may be another cluster's.
+      LogRecord nextLog =
+          topic.archive().isEnabled()
+                  && !topic.archive().readOnly()
+                  && signs.haveAllSourcesRestarted(log)
+              ? ArchiveRecovery.orderSearch(topic, log, next.baseEpoch() + 1)
+              : log;
+      if (!nextLog.equals(state.getLog(log.chain().logId()))) {
+        changes.add(new Change.PutLog(nextLog, null));
+      }
+    }
     changes.addAll(StateVerifier.planSuspensions(state, next.unverified(), clusterTimeMs));
     new AdminHistory(state).planPreviewExpiry(clusterTimeMs).ifPresent(changes::add);
     return changes;

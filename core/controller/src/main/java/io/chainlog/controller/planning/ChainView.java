@@ -58,6 +58,8 @@ public record ChainView(
   /** A copy of this size takes a few seconds. */
   static final long SHORT_COPY_BYTES = 256L << 20;
 
+  private static final long COLD_START_SEARCH_TIMEOUT_MS = 10_000;
+
   public ChainView withLog(LogRecord next) {
     return new ChainView(
         next,
@@ -399,7 +401,17 @@ public record ChainView(
     return log.isFenced()
         && getChain().repairs().archiveSearch() != null
         && topic.archive().isEnabled()
-        && !ArchiveEnd.NONE.equals(findArchiveEnd());
+        && !ArchiveEnd.NONE.equals(findArchiveEnd())
+        && !hasColdStartSearchExpired();
+  }
+
+  /** No loss has ordered such a search, and an outage of the store must not stop appends. */
+  private boolean hasColdStartSearchExpired() {
+    ArchiveSearch search = Objects.requireNonNull(getChain().repairs().archiveSearch());
+    return epochAgeMs >= COLD_START_SEARCH_TIMEOUT_MS
+        && search.minOffset() == 0
+        && findArchiveEnd() == null
+        && log.dataLosses().stream().noneMatch(loss -> loss.epoch() >= search.lossEpoch());
   }
 
   /** Returns what the reference has found in the archive in this epoch. */
