@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.admin.Adoption;
@@ -59,6 +60,9 @@ final class Reconciler {
   /** Bounds the time for which one decision occupies the core thread and the consensus log. */
   private static final int MAX_LOGS_PER_DECISION = 256;
 
+  /** Bounds the same for logs that yield no change. Successive decisions take them in turn. */
+  private static final int MAX_EXAMINED_LOG_COUNT = 2 * MAX_LOGS_PER_DECISION;
+
   private final ClusterState state;
   private final MembershipPublisher publisher;
   private final ClockEstimator clock;
@@ -87,6 +91,9 @@ final class Reconciler {
 
   /** By name, the topics whose reservation the present decision raises. */
   private final Map<String, TopicDescriptor> raisedTopics = new TreeMap<>();
+
+  /** The first log id that the next decision examines, if more logs have changed than it can. */
+  private int nextExaminedLogId;
 
   private int sweepTick;
   private long sweepCount;
@@ -260,7 +267,8 @@ final class Reconciler {
     Placement placement = observer.createPlacement(nowMs);
     var changes = new TreeMap<Integer, Change.PutLog>();
     Consumer<Change.PutLog> addChange = put -> changes.putIfAbsent(put.log().chain().logId(), put);
-    for (ChainView view : viewShortestFirst(nowMs)) {
+    List<Integer> examinedLogIds = selectChangedLogs();
+    for (ChainView view : viewShortestFirst(examinedLogIds, nowMs)) {
       if (changes.size() == MAX_LOGS_PER_DECISION) {
         deferredLogs.add(view.getChain().logId());
         continue;
@@ -271,8 +279,8 @@ final class Reconciler {
         placement.recordEpoch(view.log(), change.log());
       }
     }
-    changedLogs.clear();
-    sweptLogs.clear();
+    examinedLogIds.forEach(changedLogs::remove);
+    sweptLogs.retainAll(changedLogs);
     if (placement.isExhausted()) {
       changedLogs.addAll(unsettledLogs);
     }
@@ -288,9 +296,22 @@ final class Reconciler {
     return changes.values();
   }
 
+  private List<Integer> selectChangedLogs() {
+    if (changedLogs.size() <= MAX_EXAMINED_LOG_COUNT) {
+      return List.copyOf(changedLogs);
+    }
+    var logIds = new ArrayList<Integer>(MAX_EXAMINED_LOG_COUNT);
+    while (logIds.size() < MAX_EXAMINED_LOG_COUNT) {
+      Integer logId = changedLogs.ceiling(nextExaminedLogId);
+      logIds.add(logId == null ? changedLogs.first() : logId);
+      nextExaminedLogId = logIds.getLast() + 1;
+    }
+    return logIds;
+  }
+
   /** The shortest chains get the first choice of spares. */
-  private List<ChainView> viewShortestFirst(long nowMs) {
-    return changedLogs.stream()
+  private List<ChainView> viewShortestFirst(List<Integer> logIds, long nowMs) {
+    return logIds.stream()
         .filter(logId -> state.hasLog(logId) && !isUnverified(logId))
         .map(logId -> observer.viewChain(logId, nowMs))
         .collect(
@@ -329,6 +350,15 @@ final class Reconciler {
       idleLogs.add(logId);
     } else {
       idleLogs.remove(logId);
+    }
+    Change.PutLog admission =
+        plan.change() == null
+                && plan.settled()
+                && state.getClusterVersion() >= ClusterVersion.RELEASE_1_3
+            ? SuccessionRule.recordAdmissions(view)
+            : null;
+    if (admission != null) {
+      return admission;
     }
     if (plan.change() != null || !sweptLogs.contains(logId)) {
       return plan.change();

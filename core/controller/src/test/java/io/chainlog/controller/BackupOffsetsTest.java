@@ -10,6 +10,7 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.StateCodec;
+import io.chainlog.protocol.TopicNames;
 import io.chainlog.testkit.ExpectedFailure;
 import java.util.HashMap;
 import java.util.List;
@@ -84,6 +85,31 @@ class BackupOffsetsTest {
     restoreBackup(backup, true);
 
     assertThat(createLaterTopic().firstOffset()).isGreaterThanOrEqualTo(lostEndOffset);
+  }
+
+  @Test
+  void issuesNoLogIdOfATopicThatTheBackupLacks() {
+    List<NodeBackup> backup = createBackup();
+    createLaterTopic();
+    List<Integer> lostLogIds = cluster.listTopics().getLast().logIds();
+
+    restoreBackup(backup, true);
+    createLaterTopic();
+
+    assertThat(cluster.listTopics().getLast().logIds()).doesNotContainAnyElementsOf(lostLogIds);
+  }
+
+  @Test
+  void leavesNoGapInTheCheckpointsOfABackup() {
+    cluster.sendAdmin(new AdminRequest.CreateTopic(TopicNames.CHECKPOINTS, 1, 3, 2, 0, 0));
+    cluster.waitUntilWhole(5000);
+
+    restoreBackup(createBackup(), true);
+
+    assertThat(cluster.nodes.getFirst().catalog.catalog().losses())
+        .filteredOn(loss -> loss.gapEndOffset() > 0)
+        .extracting(Catalog.AcceptedLoss::logId)
+        .containsExactly(0);
   }
 
   @Test

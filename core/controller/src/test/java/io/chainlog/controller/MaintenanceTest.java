@@ -210,4 +210,16 @@ class MaintenanceTest {
 
     assertThat(drained.getMemberIds()).contains(spare.id).doesNotContain(node.id);
   }
+
+  @Test
+  void namesTheCommandIfAChainHasNoMemberToSpare() {
+    cluster.logBytes = 0;
+    cluster.sendAdmin(new AdminRequest.CreateTopic("pair", 1, 2, 2, 0, 0));
+    cluster.waitUntilWhole(5000);
+    String nodeId = cluster.getStatus().logs().getLast().members().getFirst().node();
+
+    cluster.assertRefusal(
+        cluster.sendAdmin(createRequest(cluster.getNode(nodeId))),
+        "chainlog topic set-chain-length pair 3");
+  }
 }

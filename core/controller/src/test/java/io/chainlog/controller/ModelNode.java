@@ -441,7 +441,9 @@ final class ModelNode implements PollConnection {
                     List.of(),
                     null,
                     List.of(),
-                    List.of())));
+                    List.of(),
+                    0,
+                    chains.containsKey(logId) ? chains.get(logId).members().size() : 0)));
     var descriptor =
         new NodeDescriptor(
             identity, host + ":1", host + ":2", "", hostLabel, rack, "", directoryFingerprint, "");

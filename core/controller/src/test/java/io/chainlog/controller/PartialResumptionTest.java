@@ -458,6 +458,22 @@ class PartialResumptionTest {
   }
 
   @Test
+  void admitsStandbyUnderNewLeaderWhileMostNodesAreDown() {
+    ModelNode standby = waitForStandby();
+    cluster.runFor(1000);
+    byte[] snapshot = cluster.core.createSnapshot();
+    cluster.core.handleLeadershipLoss();
+    cluster.nodes.stream()
+        .filter(node -> !node.equals(head) && !node.equals(standby))
+        .forEach(ModelNode::killProcess);
+
+    cluster.replaceLeader(snapshot);
+    cluster.runFor(100);
+
+    cluster.waitUntilChain(20_000, head, standby);
+  }
+
+  @Test
   void resumesWithoutDeadStandbyIfAllMembersHaveKeptRunning() {
     ModelNode standby = waitForStandby();
     byte[] snapshot = cluster.core.createSnapshot();

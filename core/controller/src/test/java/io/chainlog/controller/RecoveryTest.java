@@ -393,14 +393,14 @@ class RecoveryTest {
     middle.killProcess();
     cluster.runFor(3000);
     var confirmation =
-        new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 400, 0, false, base.revision());
+        new AdminRequest.AcceptDataLoss(ModelCluster.TOPIC, 0, 200, 0, false, base.revision());
 
     cluster.assertRefusal(cluster.sendAdmin(confirmation), "epoch 1, offset 600, before");
-    assertThat(cluster.sendAdmin(preview).toString()).contains("its offsets 200 to 599");
+    assertThat(cluster.sendAdmin(preview).toString()).contains("gives up offsets 200 to 599");
     cluster.assertRefusal(
         cluster.sendAdmin(confirmation, new AdminCondition(0, base.revision(), 0)),
         "is based on revision");
-    cluster.acceptDataLoss(400);
+    cluster.acceptDataLoss(200);
   }
 
   @Test

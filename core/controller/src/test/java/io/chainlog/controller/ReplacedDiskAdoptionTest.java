@@ -7,6 +7,7 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.StateCodec;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,5 +85,32 @@ class ReplacedDiskAdoptionTest {
     listMembers().forEach(ModelNode::killProcess);
     listMembers().forEach(ModelNode::startProcess);
     assertThat(previewAdoption()).doesNotContain("gap");
+  }
+
+  /** The lost fourth member may have continued the log with the other lost node. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesGapUnlessEveryMemberOfTheLastEpochStillRuns(boolean hasFourthMember) {
+    cluster.logBytes = 1L << 40;
+    listMembers().forEach(member -> member.replicas.get(0).storedBytes = cluster.logBytes);
+    List<ModelNode> members = listMembers();
+    if (hasFourthMember) {
+      cluster.sendAdmin(new AdminRequest.DrainNode(members.getLast().id, false));
+      cluster.waitUntil(10_000, () -> listMembers().size() == 4 && cluster.getLog().active());
+    }
+    cluster.core.handleLeadershipLoss();
+    List<ModelNode> lostNodes =
+        cluster.nodes.stream()
+            .filter(node -> !members.contains(node))
+            .sorted(Comparator.comparing(node -> node.replicas.isEmpty()))
+            .limit(2)
+            .toList();
+    for (ModelNode node : lostNodes) {
+      node.killProcess();
+      node.wipeDisk();
+      node.startProcess();
+    }
+
+    assertThat(previewAdoption().contains("New entries follow a gap")).isEqualTo(hasFourthMember);
   }
 }

@@ -179,4 +179,21 @@ class UpgradeTest {
     assertThat(cluster.nodes)
         .allMatch(node -> node.catalog.catalog().getClusterVersion() == expectedVersion);
   }
+
+  @Test
+  void endsASuspensionOfAnAgeLimitFromBeforeTheFinalization() {
+    cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, 24_000, false));
+    byte[] snapshot = cluster.core.createSnapshot();
+    cluster.core.handleLeadershipLoss();
+    cluster.runFor(30_000);
+    cluster.replaceLeader(snapshot);
+    cluster.runFor(5000);
+    assertThat(cluster.listTopics().getFirst().ageLimitSuspended()).isTrue();
+
+    finalizeUpgrade();
+    cluster.runFor(1000);
+
+    assertThat(cluster.listTopics().getFirst().ageLimitResumeTimeMs())
+        .isGreaterThan(cluster.scheduler.getWallClockMillis() + 23 * 3_600_000);
+  }
 }

@@ -2,6 +2,7 @@ package io.chainlog.cluster;
 
 import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of the chain table that the replicas do not imply. Every node stores it, so that the
@@ -27,7 +28,8 @@ public record Catalog(
     @SinceVersion(ClusterVersion.RELEASE_1_2) int clusterVersion,
     @SinceVersion(ClusterVersion.RELEASE_1_2) List<Quota> quotas,
     @SinceVersion(ClusterVersion.RELEASE_1_2) long minFirstOffset,
-    @SinceVersion(ClusterVersion.RELEASE_1_3) List<LostDisks> lostDisks) {
+    @SinceVersion(ClusterVersion.RELEASE_1_3) List<LostDisks> lostDisks,
+    @SinceVersion(ClusterVersion.RELEASE_1_3) @Nullable Long siteOutageWaitMs) {
 
   public int getClusterVersion() {
     return ClusterVersion.decodeField(clusterVersion);

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * @param unreadableIdRanges from a first member: the first trimmed offsets whose highest request
  *     ids are only in bad objects of the archive. It gives them up only after a loss names them.
  * @param termStarts the first markers of its last terms, in order; empty if it is rebuilt
+ * @param memberCount the length of the chain in {@code epoch}, or 0 if unknown
+ * @param trimOffset the exact offset of its last trim, whereas {@code startOffset} is a batch
+ *     boundary
  */
 public record ReplicaReport(
     int logId,
@@ -57,7 +60,9 @@ public record ReplicaReport(
     @SinceVersion(ClusterVersion.RELEASE_1_2) List<SenderRate> heaviestSenders,
     @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable ArchiveEnd archiveEnd,
     @SinceVersion(ClusterVersion.RELEASE_1_2) List<OffsetRange> unreadableIdRanges,
- @SinceVersion(ClusterVersion.RELEASE_1_3) List<LogPosition> termStarts) {
+    @SinceVersion(ClusterVersion.RELEASE_1_3) List<LogPosition> termStarts,
+    @SinceVersion(ClusterVersion.RELEASE_1_3) long trimOffset,
+    @SinceVersion(ClusterVersion.RELEASE_1_3) int memberCount) {
 
   /** The longest {@code missingRanges}. */
   public static final int MAX_RANGE_COUNT = 128;

@@ -27,6 +27,12 @@ public interface LogStore extends RequestIndex {
   /** Returns the offset below which entries were trimmed. */
   long getStartOffset();
 
+  /**
+   * Returns the highest committed offset that {@link #trimTo} has had since cluster version 5. It
+   * is durable with the next sync, and can be inside a batch.
+   */
+  long getTrimOffset();
+
   /** Returns the commit offset. After a restart it may be lower than it was. */
   long getCommitOffset();
 

@@ -252,7 +252,8 @@ final class CheckpointRebuildTest {
             0,
             List.of(),
             0,
-            List.of());
+            List.of(),
+            null);
     Files.write(
         directory.resolve(CatalogRecord.FILE_NAME),
         CatalogRecord.encodeRecord(

@@ -3,6 +3,7 @@ package io.chainlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.protocol.InvariantViolationError;
@@ -315,10 +316,11 @@ final class StoreTest {
     var writer =
         new MirroredFileWriter(
             fixture.disk, StoreFile.createIdentity(storageId, StoreFile.Kind.CHECKPOINT, 99));
-    writer.beginItem(Integer.BYTES).putInt(5);
+    writer.beginItem(Integer.BYTES).putInt(ClusterVersion.LATEST + 1);
     writer.finishFile();
 
-    assertThatThrownBy(fixture::restartProcess).hasMessageContaining("formatVersion=5");
+    assertThatThrownBy(fixture::restartProcess)
+        .hasMessageContaining("formatVersion=" + (ClusterVersion.LATEST + 1));
   }
 
   private long findSizeBoundary(long byteCount) {

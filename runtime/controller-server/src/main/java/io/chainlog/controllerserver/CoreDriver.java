@@ -35,6 +35,12 @@ final class CoreDriver implements ReplicatedState {
   private final CompletableFuture<RaftReplica> attachedReplica = new CompletableFuture<>();
   private boolean leading;
 
+  /**
+   * A poll or a command completes it too, because the probe's own task waits behind all queued
+   * work.
+   */
+  private volatile CompletableFuture<Void> progressProbe = CompletableFuture.completedFuture(null);
+
   CoreDriver(
       EventLoopScheduler scheduler, boolean usesStandbys, Consumer<Throwable> failureHandler) {
     this.usesStandbys = usesStandbys;
@@ -54,6 +60,7 @@ final class CoreDriver implements ReplicatedState {
   /** The caller is on the core's thread. */
   void handlePoll(PollConnection connection, Poll poll) {
     scheduler.runGuarded(() -> core.handlePoll(connection, poll));
+    progressProbe.complete(null);
   }
 
   /** The caller is on the core's thread. */
@@ -119,6 +126,7 @@ final class CoreDriver implements ReplicatedState {
     scheduler.execute(
         () -> {
           core.applyCommand(command);
+          progressProbe.complete(null);
           runAfterAttachment(this::initializeGroupId);
         });
   }
@@ -179,7 +187,8 @@ final class CoreDriver implements ReplicatedState {
 
   @Override
   public CompletableFuture<Void> probeProgress() {
-    return CompletableFuture.runAsync(() -> {}, scheduler);
+    progressProbe = CompletableFuture.runAsync(() -> {}, scheduler);
+    return progressProbe;
   }
 
   @Override

@@ -97,7 +97,8 @@ final class TestController extends ScriptedController {
                       clusterVersion,
                       List.of(),
                       0,
-                      List.of()));
+                      List.of(),
+                      null));
       message =
           new ControlMessage.PollResponse(
               new PollReply.Accepted(

@@ -23,9 +23,8 @@ final class ClusterIdChangeIT {
   void servesHttpAfterAnAdoptionChangesTheClusterId(@TempDir Path directory) {
     try (var cluster = LocalCluster.startCluster(createOptions(directory, 3, 1).build())) {
       LocalProcess emptyNode = cluster.getNodes().getFirst();
-      Cli cli =
-          Cli.createCli(cluster)
-              .withVariable("CHAINLOG_BOOTSTRAP", cluster.getNodes().getLast().getAddress());
+      // Its bootstrap list has the empty node too.
+      Cli cli = Cli.createCli(cluster);
       cluster.killCluster();
       emptyNode.deleteData();
       cluster.getControllers().forEach(LocalProcess::deleteData);

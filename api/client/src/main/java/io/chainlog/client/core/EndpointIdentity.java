@@ -16,9 +16,12 @@ final class EndpointIdentity {
   /** The highest topic generation that this address has shown. */
   private long topicGeneration;
 
-  /** Whether a handshake has shown a lower one since the last probe started. */
-  private boolean hasGenerationFallen;
+  /**
+   * Whether a handshake has shown a lower one, or another cluster id, since the last probe started.
+   */
+  private boolean needsProbe;
 
+  private boolean isOtherClusterConfirmed;
   private @Nullable RollbackProbe rollbackProbe;
 
   EndpointIdentity(CoreContext context, String address) {
@@ -30,6 +33,10 @@ final class EndpointIdentity {
     return clusterId;
   }
 
+  private boolean isOfOtherCluster() {
+    return clusterId != 0 && clusterId != context.clusterId.get();
+  }
+
   ProtocolOptions getOptions() {
     return options;
   }
@@ -38,19 +45,26 @@ final class EndpointIdentity {
   @Nullable String checkWelcome(Response.Welcome welcome) {
     nodeId = welcome.nodeId();
     options = welcome.options();
+    boolean wasOfOtherCluster = isOfOtherCluster();
     clusterId = welcome.clusterId();
     context.clusterId.compareAndSet(0, clusterId);
+    if (isOfOtherCluster() != wasOfOtherCluster) {
+      rollbackProbe = null;
+    }
     if (clusterId == 0) {
       return "it has not joined a cluster yet";
     }
-    if (clusterId != context.clusterId.get()) {
+    if (isOfOtherCluster()) {
+      needsProbe = true;
+      // An adoption can change the id between the probe's handshake and its answers.
+      isOtherClusterConfirmed = rollbackProbe != null && rollbackProbe.isRolledBack();
       return "it belongs to clusterId=%d, expected clusterId=%d"
           .formatted(clusterId, context.clusterId.get());
     }
     long generation =
         context.topicGeneration.accumulateAndGet(welcome.topicGeneration(), Math::max);
-    hasGenerationFallen = welcome.topicGeneration() < topicGeneration;
-    if (!hasGenerationFallen) {
+    needsProbe = welcome.topicGeneration() < topicGeneration;
+    if (!needsProbe) {
       topicGeneration = welcome.topicGeneration();
       rollbackProbe = null;
     }
@@ -62,11 +76,13 @@ final class EndpointIdentity {
 
   /** See {@link EndpointSession#detectRollback}. A probe connects with {@code hello}. */
   boolean detectRollback(String topic, Request.Hello hello) {
-    if (hasGenerationFallen && (rollbackProbe == null || rollbackProbe.isInconclusive())) {
-      hasGenerationFallen = false;
+    if (needsProbe && (rollbackProbe == null || rollbackProbe.isInconclusive())) {
+      needsProbe = false;
       rollbackProbe = new RollbackProbe(context, address, hello, topic, topicGeneration);
     }
-    return rollbackProbe != null && rollbackProbe.isRolledBack();
+    return isOfOtherCluster()
+        ? isOtherClusterConfirmed
+        : rollbackProbe != null && rollbackProbe.isRolledBack();
   }
 
   @Override

@@ -477,13 +477,15 @@ public final class LogSubscription extends PendingOperation implements Subscript
           client.getReadPool().confirmFatalFailure(session, log, LogSubscription.this, nowNanos);
       if (failure != null) {
         failSubscription(failure);
-      } else if (client.getReadPool().isReplacedByOtherCluster(log)) {
+      } else if (client.getReadPool().isReplacedByOtherCluster(log)
+          && session.detectRollback(logName.topic())) {
         failSubscription(
             new ChainlogException(
                 ErrorCode.HISTORY_CHANGED,
                 "HISTORY_CHANGED: the addresses %s of %s now belong to another cluster, expected clusterId=%d"
                     .formatted(log.getAddresses(), log, context.clusterId.get())));
-      } else if (session.detectRollback(logName.topic())) {
+      } else if (session.getClusterId() == context.clusterId.get()
+          && session.detectRollback(logName.topic())) {
         failSubscription(
             session.createFailure(
                 ErrorCode.HISTORY_CHANGED,

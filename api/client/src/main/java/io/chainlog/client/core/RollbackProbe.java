@@ -7,7 +7,9 @@ import io.chainlog.protocol.Response;
 
 /**
  * Finds out whether a node whose topic generation has fallen belongs to a restored cluster, or has
- * only restarted and has no chain table yet. No session keeps a connection to such a node.
+ * only restarted and has no chain table yet. Likewise, one with another cluster id may only have
+ * joined controllers that have lost their disks, and then knows no topic yet. No session keeps a
+ * connection to such a node.
  */
 final class RollbackProbe implements ConnectionListener {
   private static final int FIRST_QUERY_ID = 1;
@@ -57,8 +59,9 @@ final class RollbackProbe implements ConnectionListener {
             || (response instanceof Response.Refused refused
                 && refused.code() == ErrorCode.UNKNOWN_TOPIC);
     if (response instanceof Response.Welcome welcome
-        && welcome.clusterId() == context.clusterId.get()
-        && welcome.topicGeneration() < earlierGeneration) {
+        && (welcome.clusterId() == context.clusterId.get()
+            ? welcome.topicGeneration() < earlierGeneration
+            : welcome.clusterId() != 0)) {
       connection.sendRequest(new Request.GetTopic(FIRST_QUERY_ID, topic));
     } else if (hasTable && response.correlationId() == FIRST_QUERY_ID) {
       connection.sendRequest(new Request.GetTopic(SECOND_QUERY_ID, topic));

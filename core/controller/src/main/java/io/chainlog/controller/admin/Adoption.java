@@ -1,7 +1,5 @@
 package io.chainlog.controller.admin;
 
-import java.util.Collections;
-import java.util.Set;
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.ClusterVersion;
@@ -25,13 +23,17 @@ import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
 import io.chainlog.controller.state.NodeRecord;
 import io.chainlog.controller.state.RestoreRecord;
+import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -77,6 +79,9 @@ public final class Adoption {
   /** By log id. */
   private final Map<Integer, List<Catalog.LostDisks>> earlierLostDisks;
 
+  /** By log id; empty if the table may have lost decisions. */
+  private final Map<Integer, ChainView> tableViews = new TreeMap<>();
+
   private long knownEpoch;
   private long knownVersion;
 
@@ -96,6 +101,9 @@ public final class Adoption {
     earlierLostDisks =
         catalog.lostDisks().stream().collect(Collectors.groupingBy(Catalog.LostDisks::logId));
     nodes = observations.viewNodes(nowMs);
+    if (!request.fromBackup() && guard.isTableUncontradicted()) {
+      observations.viewChains(nowMs).forEach(view -> tableViews.put(view.getChain().logId(), view));
+    }
     knownVersion = state.getTableVersion();
     knownEpoch = findHighestEpoch(state.createCatalog());
     state.getLogs().forEach(log -> knownEpoch = Math.max(knownEpoch, log.chain().epoch()));
@@ -268,8 +276,9 @@ public final class Adoption {
             Math.max(settings.restore().topicGeneration(), catalog.topicGeneration()),
             clusterTimeMs,
             state.getLineage().getLeadershipId());
-    int minLogId =
-        nextLogId + (nodes.stream().allMatch(NodeView::isLive) ? 0 : SKIPPED_LOG_ID_COUNT);
+    // The archive may have logs that were created after a backup.
+    boolean mayLackLogs = request.fromBackup() || !nodes.stream().allMatch(NodeView::isLive);
+    int minLogId = nextLogId + (mayLackLogs ? SKIPPED_LOG_ID_COUNT : 0);
     RestoreRecord restore =
         fork.editRecord(
             next -> {
@@ -278,9 +287,12 @@ public final class Adoption {
               next.baseEpoch = knownEpoch + SKIPPED_NUMBER_COUNT;
               next.minLogId = minLogId;
             });
+    ClusterSettings adopted =
+        settings.withClusterId(clusterId).withRestore(restore).withQuotas(catalog.quotas());
+    Long siteOutageWaitMs = catalog.siteOutageWaitMs();
     changes.add(
         new Change.PutSettings(
-            settings.withClusterId(clusterId).withRestore(restore).withQuotas(catalog.quotas())));
+            siteOutageWaitMs == null ? adopted : adopted.withSiteOutageWaitMs(siteOutageWaitMs)));
   }
 
   private void registerNodes() {
@@ -404,8 +416,13 @@ public final class Adoption {
                 witnesses.values(),
                 lostDiskCount,
                 earlierLostDisks.getOrDefault(logId, List.of()));
+    // After a gap every checkpoint would count as lost, but those of a backup match its logs.
+    boolean keepsCheckpoints = request.fromBackup() && topic.name().equals(TopicNames.CHECKPOINTS);
     long gapEndOffset =
-        reservation != null && !witnesses.isEmpty() && risk != AdoptionGaps.Risk.NONE
+        reservation != null
+                && !witnesses.isEmpty()
+                && !keepsCheckpoints
+                && risk != AdoptionGaps.Risk.NONE
             ? reservation.endOffset()
             : 0;
     var lostEnd =
@@ -421,7 +438,7 @@ public final class Adoption {
     }
     witnesses.values().stream()
         .max(Comparator.comparing(ReplicaReport::durablePosition))
-        .ifPresent(longest -> editor.raiseTrimOffset(longest.startOffset()));
+        .ifPresent(longest -> editor.raiseTrimOffset(findTrimOffset(longest, witnesses.values())));
     LogRecord log = editor.setDataLosses(losses).buildLog();
     if (witnesses.isEmpty()) {
       effects.add(
@@ -450,21 +467,41 @@ public final class Adoption {
     changes.add(new Change.ResetCommitOffset(logId, commitOffset));
   }
 
+  /** Only a replica with the same last marker is certain to have trimmed the same entries. */
+  private static long findTrimOffset(ReplicaReport longest, Collection<ReplicaReport> witnesses) {
+    LogPosition end = longest.durablePosition();
+    return witnesses.stream()
+        .filter(report -> report.durablePosition().epoch() == end.epoch())
+        .mapToLong(report -> Math.min(report.trimOffset(), end.offset()))
+        .reduce(longest.startOffset(), Math::max);
+  }
+
   private void hideUnconfirmedEntries(
       TopicDescriptor topic,
       String logName,
       Map<NodeIdentity, ReplicaReport> witnesses,
       DataLoss lostEnd,
       Set<DataLoss> losses) {
-    long fromOffset = UnconfirmedEntries.findFirstOffset(witnesses.values(), topic.chainLength());
     Map.Entry<NodeIdentity, ReplicaReport> longest =
-        Collections.max(witnesses.entrySet(), Map.Entry.comparingByValue(ReplicaReport.LENGTH_ORDER));
+        Collections.max(
+            witnesses.entrySet(), Map.Entry.comparingByValue(ReplicaReport.LENGTH_ORDER));
+    long fromOffset =
+        Math.max(
+            UnconfirmedEntries.findFirstOffset(witnesses.values(), topic.chainLength()),
+            findOffsetInTable(longest.getKey(), longest.getValue()));
     long endOffset = longest.getValue().endPosition().offset();
     if (fromOffset < endOffset) {
       losses.add(lostEnd.createHiddenSuffix(fromOffset));
       effects.add(
-          UnconfirmedEntries.describeRange(logName, longest.getKey().nodeId(), fromOffset, endOffset));
+          UnconfirmedEntries.describeRange(
+              logName, longest.getKey().nodeId(), fromOffset, endOffset));
     }
+  }
+
+  /** Lost catalogs alone also require an adoption, and the table then still knows the chains. */
+  private long findOffsetInTable(NodeIdentity survivor, ReplicaReport report) {
+    ChainView view = tableViews.get(report.logId());
+    return view == null ? 0 : UnconfirmedEntries.findFirstOffset(view, survivor, report);
   }
 
   /**

@@ -52,8 +52,11 @@ final class AdoptionGaps {
         lastMembers.stream()
             .filter(report -> report.status() == ReplicaReport.Status.ACTIVE)
             .count();
-    // The head of a later epoch would have needed one of them to leave this one.
-    if (runningCount >= topic.chainLength()) {
+    // The head of a later epoch would have needed one of them to leave this one. A chain can be
+    // longer than the topic's length, as during a move.
+    if (lastMembers.stream()
+        .filter(report -> report.status() == ReplicaReport.Status.ACTIVE)
+        .anyMatch(report -> report.memberCount() > 0 && runningCount >= report.memberCount())) {
       return Risk.NONE;
     }
     int earlierDiskCount =

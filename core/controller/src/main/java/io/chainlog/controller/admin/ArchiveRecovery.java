@@ -18,6 +18,7 @@ import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.DataLoss;
 import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
+import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -93,12 +94,18 @@ public final class ArchiveRecovery {
       ChainView view, ArchiveSearch search, ArchiveEnd end, long lossEpoch, long clusterTimeMs) {
     long endOffset = end.position().offset();
     long reservedOffset = requireNonNull(view.topic().reservation()).endOffset();
+    // As in a restore, the archived checkpoints stay valid unless a gap is already decided.
+    boolean keepsCheckpoints =
+        view.topic().name().equals(TopicNames.CHECKPOINTS)
+            && view.log().findGapEndOffset() <= endOffset;
     long gapEndOffset =
-        Math.max(
-            view.log().findGapEndOffset(),
-            endOffset < reservedOffset
-                ? reservedOffset
-                : OffsetLimit.skipUnknownOffsets(endOffset, clusterTimeMs));
+        keepsCheckpoints
+            ? 0
+            : Math.max(
+                view.log().findGapEndOffset(),
+                endOffset < reservedOffset
+                    ? reservedOffset
+                    : OffsetLimit.skipUnknownOffsets(endOffset, clusterTimeMs));
     // Nothing that these have beyond the archive's end has committed, because the reference is the
     // longest.
     List<Long> witnesses =

@@ -160,7 +160,8 @@ final class DataLossAcceptance {
             ? UnconfirmedEntries.NO_OFFSET
             : Math.max(
                 archivedOffset,
-                UnconfirmedEntries.findFirstOffset(view, survivor.getIdentity(), survivor.report()));
+                UnconfirmedEntries.findFirstOffset(
+                    view, survivor.getIdentity(), survivor.report()));
     boolean hidesSuffix = gapEndOffset > 0 && unconfirmedOffset < ownEnd.offset();
     long resumeOffset =
         hidesSuffix ? Math.min(unconfirmedOffset, position.offset()) : position.offset();
@@ -211,7 +212,8 @@ final class DataLossAcceptance {
     checkLostEntryCount(request, view, lost);
     var effects =
         new ArrayList<>(
-            DataLossEffects.listEffects(view, identity.nodeId(), position, resumeOffset, gapEndOffset));
+            DataLossEffects.listEffects(
+                view, identity.nodeId(), position, resumeOffset, gapEndOffset));
     LogEditor editor =
         view.log()
             .editLog()

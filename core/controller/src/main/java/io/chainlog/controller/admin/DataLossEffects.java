@@ -18,7 +18,11 @@ final class DataLossEffects {
 
   /** Returns the summary, and then one sentence for each node that has or may have more. */
   static List<String> listEffects(
-      ChainView view, String survivorId, LogPosition position, long resumeOffset, long gapEndOffset) {
+      ChainView view,
+      String survivorId,
+      LogPosition position,
+      long resumeOffset,
+      long gapEndOffset) {
     // The recorded offset is up to a second old, so a replica may know a higher one.
     long commitOffset = view.recordedCommitOffset();
     var holderEffects = new ArrayList<String>();

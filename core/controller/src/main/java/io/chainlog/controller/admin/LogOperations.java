@@ -123,9 +123,13 @@ final class LogOperations {
     for (ReplicaView holder : view.replicas().values()) {
       ReplicaReport report = holder.report();
       if (report != null && holder.node().isLive() && !holder.isDiverged()) {
+        // A later chain may have replaced the uncommitted suffix of an earlier epoch.
         ranges =
             OffsetRanges.subtractRanges(
-                ranges, report.listHeldRanges(report.durablePosition().offset()));
+                ranges,
+                report.durablePosition().epoch() >= view.log().activeEpoch()
+                    ? report.listHeldRanges(report.durablePosition().offset())
+                    : report.listCommittedRanges());
       }
     }
     return ranges;

@@ -43,11 +43,15 @@ final class LogResumption {
       LogRecord trusted = trustRunningMembers(view);
       LogRecord log = trusted == null ? view.log() : trusted;
       logs.add(
-          downIds.isEmpty() ? log : log.editLog().disownLaterEpochs(confirmed.baseEpoch()).buildLog());
+          downIds.isEmpty()
+              ? log
+              : log.editLog().disownLaterEpochs(confirmed.baseEpoch()).buildLog());
       effects.add(trusted == null ? formatFurtherWait(view) : formatEffect(view));
     }
     UnverifiedState unverified =
-        downIds.isEmpty() ? UnverifiedState.NONE : new UnverifiedState(downIds, List.of(), clusterTimeMs);
+        downIds.isEmpty()
+            ? UnverifiedState.NONE
+            : new UnverifiedState(downIds, List.of(), clusterTimeMs);
     RestoreRecord restore = confirmed.editRecord(next -> next.unverified = unverified);
     return AdminOutcome.createResult(
         preview, guard.planHaltEnd(restore, logs, nowMs, clusterTimeMs), effects);

@@ -53,9 +53,13 @@ public final class MaintenanceOperations {
     List<NodeView> selected = selectNodes(request.node(), request.rack());
     List<String> reasons = findStopRisks(selected);
     if (!reasons.isEmpty()) {
+      String remedy = formatLengthAdvice(selected);
       throw AdminException.rejectState(
           "maintenance would stop %d logs. %s%s"
-              .formatted(reasons.size(), reasons.getFirst(), formatAlternative(selected)));
+              .formatted(
+                  reasons.size(),
+                  reasons.getFirst(),
+                  remedy.isEmpty() ? formatAlternative(selected) : remedy));
     }
     var changes = new ArrayList<Change>();
     for (NodeView node : selected) {
@@ -112,6 +116,21 @@ public final class MaintenanceOperations {
           : AdminException.rejectName("no node is in rack '%s'".formatted(rack));
     }
     return selected;
+  }
+
+  /** No retry succeeds while a chain of one of {@code refused} has no member to spare. */
+  private String formatLengthAdvice(List<NodeView> refused) {
+    List<String> refusedIds = listIds(refused);
+    return views.stream()
+        .filter(view -> view.topic().chainLength() <= view.topic().minChainLength())
+        .filter(view -> !Collections.disjoint(refusedIds, view.log().getMemberIds()))
+        .map(ChainView::topic)
+        .findFirst()
+        .map(
+            topic ->
+                " Topic %1$s needs all its members; first run: chainlog topic set-chain-length %1$s %2$d --yes"
+                    .formatted(topic.name(), topic.minChainLength() + 1))
+        .orElse("");
   }
 
   /**

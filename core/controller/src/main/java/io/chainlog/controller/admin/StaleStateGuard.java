@@ -1,17 +1,17 @@
 package io.chainlog.controller.admin;
 
-import io.chainlog.cluster.TopicDescriptor;
-import io.chainlog.controller.state.LogRecord;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.ControllerStatus;
 import io.chainlog.controller.admin.NodeObservations.Observation;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.LogRecord;
 import io.chainlog.controller.state.NodeRecord;
 import io.chainlog.controller.state.RestoreRecord;
 import io.chainlog.controller.state.UnverifiedState;
@@ -147,9 +147,13 @@ public final class StaleStateGuard {
                         && 2L * foreignNodes.size() > state.countExpectedNodes())));
     followTransition(wasHalted, nowMs);
     if (isHalted()) {
+      boolean needsCatalog = observations.recordObservation(poll, conflict, nowMs);
+      // A node without an id of that cluster greets clients with it, as the other nodes do.
       return new PollReply.Halted(
-          observations.recordObservation(poll, conflict, nowMs),
-          state.getSettings().clusterId(),
+          needsCatalog,
+          conflict == null || poll.clusterId() == 0
+              ? observations.selectClusterId()
+              : state.getSettings().clusterId(),
           controllers.get().stream().map(ControllerStatus::address).toList());
     }
     if (conflict == null) {
@@ -250,7 +254,8 @@ public final class StaleStateGuard {
   }
 
   /** {@code logs} are the table's, with any changes that the end of the halt makes to them. */
-  List<Change> planHaltEnd(RestoreRecord next, List<LogRecord> logs, long nowMs, long clusterTimeMs) {
+  List<Change> planHaltEnd(
+      RestoreRecord next, List<LogRecord> logs, long nowMs, long clusterTimeMs) {
     var changes = new ArrayList<Change>();
     changes.add(new Change.PutSettings(state.getSettings().withRestore(next)));
     var signs = new RollbackSigns(state, observations.viewNodes(nowMs));
@@ -340,6 +345,11 @@ public final class StaleStateGuard {
     return version > state.getClusterVersion()
         ? List.of(new Change.FinalizeUpgrade(version, state.getLineage().getLeadershipId()))
         : List.of();
+  }
+
+  /** Returns whether nothing shows that the table has lost a decision. */
+  boolean isTableUncontradicted() {
+    return newerState.isEmpty() && !isRestored() && !observations.hasConflict();
   }
 
   NodeObservations getObservations() {

@@ -34,22 +34,42 @@ final class UnconfirmedEntries {
     if (lastEpoch < previousEpoch) {
       upstream = upstream.stream().limit(1).toList();
     }
+    // An adoption clears the active epoch, and keeps an offset that may be of another history.
+    long commitOffset =
+        Math.max(report.commitOffset(), log.activeEpoch() > 0 ? view.recordedCommitOffset() : 0);
+    long sharedOffset = NO_OFFSET;
+    long firstOffset = NO_OFFSET;
     for (EpochRecord epoch : log.epochs()) {
       if (epoch.epoch() <= Math.max(lastEpoch, log.activeEpoch())) {
         continue;
       }
-      upstream =
-          epoch.epoch() == previousEpoch + 1
-              ? epoch.members().stream().limit(1).filter(upstream::contains).toList()
-              : List.of();
+      List<NodeIdentity> head = epoch.members().stream().limit(1).toList();
+      if (head.isEmpty()) {
+        sharedOffset = 0;
+      } else if (epoch.epoch() != previousEpoch + 1 || !upstream.containsAll(head)) {
+        sharedOffset = Math.min(sharedOffset, findHeldOffset(view, head.getFirst(), lastEpoch));
+      }
+      upstream = head;
       previousEpoch = epoch.epoch();
-      if (upstream.isEmpty() && mayHaveCommitted(view, epoch)) {
-        // An adoption clears the active epoch, and keeps an offset that may be of another history.
-        return Math.max(
-            report.commitOffset(), log.activeEpoch() > 0 ? view.recordedCommitOffset() : 0);
+      if (mayHaveCommitted(view, epoch)) {
+        firstOffset = Math.max(commitOffset, sharedOffset);
       }
     }
-    return NO_OFFSET;
+    return firstOffset;
+  }
+
+  /**
+   * Returns the end of the entries up to {@code epoch} that a later head's own disk still shows.
+   */
+  private static long findHeldOffset(ChainView view, NodeIdentity head, long epoch) {
+    ReplicaView holder = view.replicas().get(head.nodeId());
+    ReplicaReport report = holder == null ? null : holder.report();
+    return holder != null
+            && report != null
+            && EpochRecord.isSameStorage(holder.getIdentity(), head)
+            && report.endPosition().epoch() == epoch
+        ? report.endPosition().offset()
+        : 0;
   }
 
   /**
@@ -96,7 +116,9 @@ final class UnconfirmedEntries {
     return 0;
   }
 
-  /** Returns the head of {@code epoch} and the members before {@code survivor}, if it is recorded. */
+  /**
+   * Returns the head of {@code epoch} and the members before {@code survivor}, if it is recorded.
+   */
   private static List<NodeIdentity> listUpstreamMembers(
       LogRecord log, long epoch, NodeIdentity survivor) {
     List<NodeIdentity> members =
@@ -104,7 +126,8 @@ final class UnconfirmedEntries {
             .filter(record -> record.epoch() == epoch)
             .flatMap(record -> record.members().stream())
             .toList();
-    int index = members.stream().map(NodeIdentity::storageId).toList().indexOf(survivor.storageId());
+    int index =
+        members.stream().map(NodeIdentity::storageId).toList().indexOf(survivor.storageId());
     return members.stream().limit(Math.max(1, index)).toList();
   }
 

@@ -1,7 +1,7 @@
 package io.chainlog.controller.planning;
 
-import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.ChainMember;
+import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.ReplicaReport;

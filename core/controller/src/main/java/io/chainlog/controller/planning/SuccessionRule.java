@@ -1,9 +1,13 @@
 package io.chainlog.controller.planning;
 
+import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.EpochRecord;
+import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets controllers with any earlier record of a log notice that it has committed in a later epoch,
@@ -44,12 +48,29 @@ public final class SuccessionRule {
         || new ChainHealth(view).countWritableMembers() < view.topic().chainLength();
   }
 
-  /** Returns whether a recorded epoch shows that the node has already passed this rule. */
+  /** Returns the change that lets a later leader admit the learners that this one does, or null. */
+  public static Change.@Nullable PutLog recordAdmissions(ChainView view) {
+    List<String> nodeIds =
+        view.getRegisteredLearners().stream()
+            .filter(learner -> !learner.awaitsCatalog())
+            .map(ReplicaView::getId)
+            .filter(nodeId -> !view.log().admittedNodeIds().contains(nodeId))
+            .toList();
+    if (nodeIds.isEmpty()) {
+      return null;
+    }
+    LogEditor editor = view.log().editLog();
+    nodeIds.forEach(editor::recordAdmission);
+    return new Change.PutLog(editor.buildLog(), null);
+  }
+
+  /** Returns whether the record shows that the node has already passed this rule. */
   public static boolean hasBeenAdmitted(LogRecord log, String nodeId) {
-    return log.epochs().stream()
-        .filter(epoch -> !isChosenByOperator(log, epoch))
-        .flatMap(epoch -> epoch.members().stream())
-        .anyMatch(member -> member.nodeId().equals(nodeId));
+    return log.admittedNodeIds().contains(nodeId)
+        || log.epochs().stream()
+            .filter(epoch -> !isChosenByOperator(log, epoch))
+            .flatMap(epoch -> epoch.members().stream())
+            .anyMatch(member -> member.nodeId().equals(nodeId));
   }
 
   private static boolean isChosenByOperator(LogRecord log, EpochRecord epoch) {

@@ -59,14 +59,22 @@ public final class RetentionRules {
 
   /** The recorded time passes a further stop only after that has extended the suspension. */
   public static List<Change> planResumptions(ClusterState state) {
-    return state.getTopics().stream()
-        .filter(topic -> topic.ageLimitResumeTimeMs() > 0)
-        .filter(topic -> topic.ageLimitResumeTimeMs() <= state.getRecordedTimeMs())
-        .<Change>map(
-            topic ->
-                new Change.PutTopic(
-                    topic.withRetention(topic.retentionBytes(), topic.retentionMs())))
-        .toList();
+    var changes = new ArrayList<Change>();
+    for (TopicDescriptor topic : state.getTopics()) {
+      long resumeTimeMs = topic.ageLimitResumeTimeMs();
+      if (resumeTimeMs > 0 && resumeTimeMs <= state.getRecordedTimeMs()) {
+        changes.add(
+            new Change.PutTopic(topic.withRetention(topic.retentionBytes(), topic.retentionMs())));
+      } else if (resumeTimeMs == 0
+          && topic.ageLimitSuspended()
+          && state.getClusterVersion() >= ClusterVersion.RELEASE_1_2) {
+        // An earlier cluster version recorded no end, and the length of that stop is unknown.
+        long durationMs = Math.clamp(topic.retentionMs(), MIN_SUSPENSION_MS, Long.MAX_VALUE / 2);
+        changes.add(
+            new Change.PutTopic(topic.suspendAgeLimit(state.getRecordedTimeMs() + durationMs)));
+      }
+    }
+    return changes;
   }
 
   public static String formatSuspension(TopicDescriptor topic) {

@@ -364,7 +364,8 @@ public final class ClusterState {
         ClusterVersion.encodeField(clusterVersion),
         settings.quotas(),
         settings.restore().minFirstOffset(),
-        clusterVersion >= ClusterVersion.RELEASE_1_3 ? listLostDisks() : List.of());
+        clusterVersion >= ClusterVersion.RELEASE_1_3 ? listLostDisks() : List.of(),
+        clusterVersion >= ClusterVersion.RELEASE_1_3 ? settings.siteOutageWaitMs() : null);
   }
 
   private List<Catalog.LostDisks> listLostDisks() {

@@ -1,6 +1,5 @@
 package io.chainlog.controller.state;
 
-import java.util.Collection;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.LogPosition;
@@ -9,6 +8,7 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.wire.SinceVersion;
+import java.util.Collection;
 import java.util.List;
 
 /**

@@ -26,6 +26,7 @@ public final class LogEditor {
 
   private final LogRecord original;
   private final SortedSet<String> holders;
+  private final SortedSet<String> admittedNodeIds;
   private final List<DeletionOrder> deletions;
   private final SortedMap<String, CopyTarget> copyTargets = new TreeMap<>();
   private final List<EpochRecord> epochs;
@@ -71,6 +72,7 @@ public final class LogEditor {
     referencePosition = log.referencePosition();
     move = log.move();
     archive = log.archive();
+    admittedNodeIds = new TreeSet<>(log.admittedNodeIds());
     committedTermStarts = log.committedTermStarts();
     archiveHistoryId = chain.repairs().archiveHistoryId();
     archivePosition = chain.repairs().archivePosition();
@@ -242,6 +244,18 @@ public final class LogEditor {
   public LogEditor setLearners(List<NodeIdentity> value) {
     learners = List.copyOf(value);
     return this;
+  }
+
+  public LogEditor recordAdmission(String nodeId) {
+    admittedNodeIds.add(nodeId);
+    return this;
+  }
+
+  /** An admission ends with any interruption of the node's eligibility. */
+  private boolean isEligibleOutsideEpochs(String nodeId) {
+    return mode == ChainConfiguration.Mode.FENCED
+        ? holders.contains(nodeId)
+        : learners.stream().anyMatch(learner -> learner.nodeId().equals(nodeId));
   }
 
   public LogEditor addHolder(String nodeId) {
@@ -422,6 +436,7 @@ public final class LogEditor {
         lossPreviewEpoch,
         lossPreviewPosition,
         archive,
-        committedTermStarts);
+        committedTermStarts,
+        admittedNodeIds.stream().filter(this::isEligibleOutsideEpochs).toList());
   }
 }

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param archive null until an archiver reports
  * @param committedTermStarts the first markers of the last terms up to {@code activeEpoch}, in
  *     order. After a loss they show which entries of a former member have committed.
+ * @param admittedNodeIds the standbys that have passed the succession rule, which a later leader
+ *     cannot check again while most nodes are down
  */
 public record LogRecord(
     String topic,
@@ -41,7 +43,8 @@ public record LogRecord(
     @JsonProperty(defaultValue = "0") long lossPreviewEpoch,
     @JsonProperty(defaultValue = "null") @Nullable LogPosition lossPreviewPosition,
     @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable ArchiveProgress archive,
- @SinceVersion(ClusterVersion.RELEASE_1_3) List<LogPosition> committedTermStarts) {
+    @SinceVersion(ClusterVersion.RELEASE_1_3) List<LogPosition> committedTermStarts,
+    @SinceVersion(ClusterVersion.RELEASE_1_3) List<String> admittedNodeIds) {
 
   /** Returns an empty log. */
   public static LogRecord createLog(
@@ -71,6 +74,7 @@ public record LogRecord(
         0,
         null,
         null,
+        List.of(),
         List.of());
   }
 

@@ -352,7 +352,9 @@ class LogPlannerTest {
             List.of(),
             null,
             List.of(),
-            List.of());
+            List.of(),
+            0,
+            0);
     var poll =
         new Poll(
             1,

@@ -71,6 +71,8 @@ class ArchivedLossTest {
         List.of(),
         null,
         List.of(),
-        List.of());
+        List.of(),
+        0,
+        0);
   }
 }

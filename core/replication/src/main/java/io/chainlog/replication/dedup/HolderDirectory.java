@@ -16,7 +16,9 @@ public interface HolderDirectory {
   /** Returns the offsets whose entries an operator gave up, whoever still holds them. */
   List<OffsetRange> getAcceptedLosses();
 
-  /** Returns whether an entry at {@code offset} was given up before it was known to have committed. */
+  /**
+   * Returns whether an entry at {@code offset} was given up before it was known to have committed.
+   */
   boolean isInLostEnd(long offset);
 
   void sendMessage(NodeIdentity holder, PeerMessage message);

@@ -274,10 +274,13 @@ public final class NodeCore {
 
   /**
    * Returns the id for handshakes, or 0. A rebuilt directory has none before its adoption, which it
-   * may have to relay, and clients use no node without one.
+   * may have to relay, and clients use no node without one. An empty node may have joined
+   * controllers that had lost their disks.
    */
   public long getClusterId() {
-    return store.getClusterId() == 0 && !replicas.isEmpty()
+    return (replicas.isEmpty()
+            ? leaderHalted && store.getClusterId() != 0 && !getTable().hasHadLog()
+            : store.getClusterId() == 0)
         ? haltedClusterId
         : store.getClusterId();
   }

@@ -404,7 +404,11 @@ final class Replica {
         copier.listUnreadableIdRanges(),
         log.isRebuilt() || node.getTable().getClusterVersion() < ClusterVersion.RELEASE_1_3
             ? List.of()
-            : log.getEpochHistory().listLastTermStarts(ReplicaReport.MAX_TERM_COUNT));
+            : log.getEpochHistory().listLastTermStarts(ReplicaReport.MAX_TERM_COUNT),
+        log.getTrimOffset(),
+        configuration == null || node.getTable().getClusterVersion() < ClusterVersion.RELEASE_1_3
+            ? 0
+            : configuration.members().size());
   }
 
   /** The head's retention counts only its own entries, and it may have no space for older ones. */

@@ -122,7 +122,7 @@ public final class TableFollower {
   }
 
   private void handleAcceptedPoll(String controllerAddress, PollReply.Accepted reply) {
-    if (clusterId != 0 && clusterId != reply.clusterId()) {
+    if (table.hasHadLog() && clusterId != reply.clusterId()) {
       // It answers a poll from before the first table. The next poll gets a rejection.
       return;
     }
@@ -155,7 +155,8 @@ public final class TableFollower {
     boolean sendsCondition = listed && table.getClusterVersion() >= ClusterVersion.RELEASE_1_3;
     var poll =
         new GatewayPoll(
-            clusterId,
+            // Controllers without logs may have lost their disks, and an adoption changes their id.
+            table.hasHadLog() ? clusterId : 0,
             descriptor,
             sequence,
             new TableStamp(table.getVersion(), leadershipId),

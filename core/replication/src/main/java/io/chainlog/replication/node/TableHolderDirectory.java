@@ -1,9 +1,9 @@
 package io.chainlog.replication.node;
 
-import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.replication.ChainTable;
 import io.chainlog.replication.LogBounds;

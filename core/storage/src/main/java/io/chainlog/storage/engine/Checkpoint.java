@@ -72,7 +72,8 @@ record Checkpoint(
       List<OffsetRange> uncoveredRanges,
       List<OffsetRange> gapRanges,
       List<Segment> segments,
-      List<SuspectRanges.Entry> suspectRanges) {
+      List<SuspectRanges.Entry> suspectRanges,
+      long trimOffset) {
 
     static LogSnapshot copyLog(LogState log) {
       return new LogSnapshot(
@@ -91,7 +92,8 @@ record Checkpoint(
           log.uncoveredOffsets.listRanges(),
           log.gapOffsets.listRanges(),
           new ArrayList<>(log.segments.getSegments()),
-          log.suspectRanges.listEntries());
+          log.suspectRanges.listEntries(),
+          log.trimOffset);
     }
   }
 
@@ -215,6 +217,9 @@ record Checkpoint(
                 .putInt(Objects.requireNonNull(fileIndexes.get(entry.dataFile())))
                 .putLong(entry.range().fromOffset())
                 .putLong(entry.range().toOffset()));
+    if (formatVersion >= ClusterVersion.RELEASE_1_3) {
+      writer.beginItem(Long.BYTES).putLong(log.trimOffset);
+    }
   }
 
   private static void encodeDataFileName(StoreFile file, ByteBuffer buffer) {
@@ -300,6 +305,9 @@ record Checkpoint(
                 dataFiles.get(buffer.getInt()), buffer.getLong(), buffer.getLong());
             return log;
           });
+    }
+    if (state.recoveredFormatVersion >= ClusterVersion.RELEASE_1_3) {
+      log.trimOffset = reader.readItem().getLong();
     }
     log.resumesBoundaryWait = state.recoveredFormatVersion > 2 && log.startOffset > 0;
     if (state.recoveredFormatVersion < 3) {

@@ -57,6 +57,8 @@ final class LogReplay {
       log.clearSuffixFlags();
     } else if (record.frame().type() == RecordType.TIMESTAMP) {
       log.lastTimestampMs = Math.max(log.lastTimestampMs, record.frame().argument());
+    } else if (record.frame().type() == RecordType.TRIM) {
+      log.trimOffset = Math.max(log.trimOffset, record.frame().offset());
     } else if (stopped || (endUnknown && !provesContinuity(record))) {
       stopped = true;
       RecordBatch batch = record.batch();

@@ -40,6 +40,10 @@ final class LogState {
   final LogClients clients;
   EpochHistory history = EpochHistory.EMPTY;
   long startOffset;
+
+  /** The exact offset of the last trim, from format version 5 on. It can be inside a batch. */
+  long trimOffset;
+
   long commitOffset;
   long endOffset;
   long lastTimestampMs;

@@ -2,6 +2,7 @@ package io.chainlog.storage.engine;
 
 import io.chainlog.cluster.ClientPage;
 import io.chainlog.cluster.ClientPageRequest;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
@@ -443,7 +444,18 @@ final class SharedFileLog implements LogStore {
 
   @Override
   public void trimTo(long trimOffset) {
+    long offset = Math.min(trimOffset, state.commitOffset);
+    if (offset > state.trimOffset
+        && services.storeState().clusterVersion >= ClusterVersion.RELEASE_1_3) {
+      state.trimOffset = offset;
+      queueRecord(RecordType.TRIM, 0, offset);
+    }
     sweeper.trimTo(trimOffset);
+  }
+
+  @Override
+  public long getTrimOffset() {
+    return state.trimOffset;
   }
 
   @Override

@@ -41,7 +41,11 @@ public enum RecordType {
   /** Repeats the {@link #COMMIT} before the log's last marker. Only a rebuild uses it. */
   PREVIOUS_EPOCH(15),
   /** Repeats the log's last marker. Only a rebuild uses it. */
-  LAST_MARKER(16);
+  LAST_MARKER(16),
+  /**
+   * The entries below {@code offset} are deleted, even those that share a batch with later ones.
+   */
+  TRIM(17);
 
   private static final RecordType[] TYPES = values();
 

@@ -135,7 +135,9 @@ public final class SyntheticNode {
         List.of(),
         null,
         List.of(),
-        List.of());
+        List.of(),
+        0,
+        0);
   }
 
   private List<Suspicion> listSuspicions() {

@@ -70,7 +70,8 @@ public final class ReplicaVerifier {
 
   private void compareBatches(List<RecordBatch> batches) {
     for (RecordBatch batch : batches) {
-      if (batch.getFirstOffset() > nextOffset || (!log.containsBatch(batch) && log.findHiddenRange(batch.getFirstOffset()) == null)) {
+      if (batch.getFirstOffset() > nextOffset
+          || (!log.containsBatch(batch) && log.findHiddenRange(batch.getFirstOffset()) == null)) {
         throw new PromiseViolationError("P3", this + " holds " + batch);
       }
       nextOffset = batch.getEndOffset();

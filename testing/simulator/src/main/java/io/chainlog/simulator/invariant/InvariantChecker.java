@@ -1,6 +1,5 @@
 package io.chainlog.simulator.invariant;
 
-import java.util.stream.Collectors;
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.LogPosition;
@@ -19,6 +18,7 @@ import io.chainlog.storage.LogStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Builds the reference logs from what the processes do, and checks P1 to P8 against them. */
 public final class InvariantChecker {
@@ -208,9 +208,11 @@ public final class InvariantChecker {
     }
   }
 
-  private static void checkSkippedRange(ObservedNode node, LogStore replica, ReferenceLog log, OffsetRange range) {
+  private static void checkSkippedRange(
+      ObservedNode node, LogStore replica, ReferenceLog log, OffsetRange range) {
     if (!OffsetRanges.intersectRanges(
-            replica.listEntryRanges(replica.getCommitOffset()), OffsetRanges.subtractRanges(List.of(range), log.getHiddenRanges()))
+            replica.listEntryRanges(replica.getCommitOffset()),
+            OffsetRanges.subtractRanges(List.of(range), log.getHiddenRanges()))
         .isEmpty()) {
       throw new PromiseViolationError(
           "P3",

@@ -77,7 +77,8 @@ final class ReadsAreCurrentAndCommitted extends Invariant {
     return switch (sent.request()) {
       case Request.GetHighestRequestId query ->
           log.findHighestRequestId(query.clientId(), sent.committedAtSend()) <= value
-              && value <= log.findHighestRequestId(query.clientId(), log.getCommitOffset());
+              && (value <= log.findHighestRequestId(query.clientId(), log.getCommitOffset())
+                  || log.isInHiddenRange(new RequestKey(query.clientId(), value)));
       case Request.FindRequest query -> {
         CommittedEntry entry = log.findEntry(new RequestKey(query.clientId(), query.requestId()));
         yield value == -1

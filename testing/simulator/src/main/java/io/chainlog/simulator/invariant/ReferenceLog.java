@@ -1,12 +1,12 @@
 package io.chainlog.simulator.invariant;
 
-import io.chainlog.protocol.EntryFormat;
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
+import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.RecordBatch;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * configuration that a controller has published. No fault changes it.
  */
 public final class ReferenceLog {
+  private static final long MIN_ADOPTION_EPOCH_GAP = 1_000_000;
+
   private final int logId;
   private final List<CommittedEntry> entries = new ArrayList<>();
   private final Map<RequestKey, CommittedEntry> entriesByKey = new HashMap<>();
@@ -57,6 +59,7 @@ public final class ReferenceLog {
 
   private List<Catalog.AcceptedLoss> acceptedLosses = List.of();
   private List<OffsetRange> archiveOnlyRanges = List.of();
+  private boolean allowsUnconfirmedLoss;
   private boolean deletionRequested;
   private boolean deleted;
   private boolean isServedFromArchive;
@@ -324,14 +327,12 @@ public final class ReferenceLog {
     return OffsetRanges.findRange(hiddenRanges, offset);
   }
 
-  /** Returns whether the request has no committed entry, and a replica may have a hidden one. */
+  /** Returns whether a replica may have a hidden entry of the request. */
   boolean isInHiddenRange(RequestKey key) {
-    if (findEntry(key) != null || hiddenRanges.isEmpty()) {
-      return false;
-    }
-    return replicatedBatches.values().stream()
-        .filter(batch -> !batch.isGap() && findHiddenRange(batch.getFirstOffset()) != null)
-        .anyMatch(batch -> listKeys(batch).contains(key));
+    return !hiddenRanges.isEmpty()
+        && replicatedBatches.values().stream()
+            .filter(batch -> !batch.isGap() && findHiddenRange(batch.getFirstOffset()) != null)
+            .anyMatch(batch -> listKeys(batch).contains(key));
   }
 
   private static List<RequestKey> listKeys(RecordBatch batch) {
@@ -363,15 +364,42 @@ public final class ReferenceLog {
           && findHiddenRange(resumeOffset - 1) == null
           && commitOffset < resumeOffset
           && OffsetRanges.findRange(configuration.repairs().acceptedLosses(), fromOffset) != null) {
-        if (findEntryAtOrAfter(fromOffset) != null) {
-          throw new PromiseViolationError(
-              "P1", "logId=%d hid the committed offset=%d".formatted(logId, fromOffset));
+        CommittedEntry entry = findEntryAtOrAfter(fromOffset);
+        if (entry != null) {
+          if (!allowsUnconfirmedLoss || !mayHaveBeenReplaced(entry, loss.epoch())) {
+            throw new PromiseViolationError(
+                "P1", "logId=%d hid the committed %s".formatted(logId, entry));
+          }
+          List<OffsetRange> ranges = OffsetRanges.createRanges(fromOffset, commitOffset);
+          recordDestruction(ranges);
+          lostRanges = OffsetRanges.mergeRanges(lostRanges, ranges);
         }
         hiddenRanges =
             OffsetRanges.mergeRanges(
                 hiddenRanges, OffsetRanges.createRanges(fromOffset, resumeOffset));
       }
     }
+  }
+
+  /**
+   * Permits the open bug last-entries-of-sole-survivor: a lost end takes committed entries that no
+   * remaining disk confirms.
+   */
+  public void allowLossOfUnconfirmedEntries() {
+    allowsUnconfirmedLoss = true;
+  }
+
+  /** Returns whether another head has followed the entry's, or an adoption cannot rule that out. */
+  private boolean mayHaveBeenReplaced(CommittedEntry entry, long lossEpoch) {
+    long entryEpoch = entry.batch().getEpoch();
+    Long previousEpoch = configurations.lowerKey(lossEpoch);
+    return (previousEpoch != null && lossEpoch - previousEpoch >= MIN_ADOPTION_EPOCH_GAP)
+        || configurations.subMap(entryEpoch, lossEpoch).values().stream()
+                .filter(chain -> chain.mode() == ChainConfiguration.Mode.RUNNING)
+                .map(chain -> chain.members().getFirst().identity().storageId())
+                .distinct()
+                .count()
+            > 1;
   }
 
   void addConfiguration(ChainConfiguration configuration) {

@@ -79,7 +79,10 @@ final class RequestOccupiesOneOffset extends Invariant {
 
   static boolean mayBeExpired(ReferenceLog log, RequestKey key) {
     CommittedEntry original = log.findEntry(key);
-    return original != null && log.isRemoved(original);
+    // A trim of hidden entries keeps only their ids.
+    return original == null
+        ? log.getTrimOffset() > 0 && log.isInHiddenRange(key)
+        : log.isRemoved(original);
   }
 
   /** Without the ids of a lost range, any id up to its client's highest may have been in it. */
@@ -89,7 +92,8 @@ final class RequestOccupiesOneOffset extends Invariant {
         != ExpiringClientIds.NO_EXPIRY) {
       return true; // Only a scenario test uses such ids, and it checks the time.
     }
-    if (log.isKnownOnlyFromEarlierIds(key) || log.isInHiddenRange(key)) {
+    if (log.isKnownOnlyFromEarlierIds(key)
+        || (log.isInHiddenRange(key) && (log.findEntry(key) == null || mayBeExpired(log, key)))) {
       return true;
     }
     return (log.findEntry(key) == null || mayBeExpired(log, key))

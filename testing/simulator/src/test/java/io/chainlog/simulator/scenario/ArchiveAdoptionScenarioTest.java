@@ -47,6 +47,37 @@ class ArchiveAdoptionScenarioTest extends ArchivedScenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void noticesSnapshotsOfAllDisksAtAColdStart() {
+    List<MemoryDirectory> backups = copyDisks();
+    int commandCount = cluster.getConsensus().getCommandCount();
+    archiveEntries(10);
+
+    startFromSnapshots(backups, commandCount);
+
+    assertResumption();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void resumesAfterAPowerLossWhileTheStoreIsDown() {
+    archiveEntries(10);
+    List<MemoryDirectory> disks = copyDisks();
+    cluster.getBucket().setStalled(true);
+
+    startFromSnapshots(disks, cluster.getConsensus().getCommandCount());
+
+    assertThat(appendEntry(createRequestId())).isEqualTo(13);
+  }
+
+  private void startFromSnapshots(List<MemoryDirectory> disks, int commandCount) {
+    losePower();
+    for (int index = 0; index < disks.size(); index++) {
+      cluster.getNodes().get(index).rollBackDisk(disks.get(index).copySyncedState());
+    }
+    cluster.getConsensus().rollBackLog(commandCount);
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void leavesNoGapIfTheArchiveHasNoLaterEntry() {
     archiveEntries(10);
     runFor(2_000);

@@ -244,6 +244,8 @@ class DataLossScenarioTest extends Scenario {
     OffsetRange lost = regainLostRangeOnTail();
     SimulatedNode tail = getMembers().getLast();
     operator.setAdoptsNodeState(true);
+    // Without a table, only the stored commit offset confirms the survivor's last entries.
+    runFor(2_000);
 
     cluster.getNodes().forEach(SimulatedNode::crashProcess);
     cluster.getNodes().stream().filter(node -> !node.equals(tail)).forEach(SimulatedNode::wipeDisk);

@@ -12,7 +12,6 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.workload.ClientMachine;
-import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
@@ -37,7 +36,6 @@ class GatewayAdoptionScenarioTest extends GatewayScenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  @ExpectedFailure(bug = "gateway-before-adoption", message = "errors of a reader")
   void continuesSubscriptionIfAnEmptyNodeHasJoinedEmptyControllers() {
     startChain(3);
     appendEntries(1);

@@ -2,33 +2,13 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainlog.cluster.ChainConfiguration;
-import io.chainlog.cluster.OffsetRange;
-import io.chainlog.cluster.OffsetReservation;
-import io.chainlog.cluster.PeerMessage;
-import io.chainlog.cluster.admin.AdminRequest;
-import io.chainlog.protocol.DeletedOffsetMessage;
-import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogGap;
-import io.chainlog.protocol.LostEndMessage;
-import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
-import io.chainlog.simulator.cluster.ClusterShape;
-import io.chainlog.simulator.cluster.Operator;
-import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
-import io.chainlog.simulator.fault.RecordDamage;
-import io.chainlog.simulator.invariant.PromiseViolationError;
-import io.chainlog.simulator.invariant.RequestKey;
-import io.chainlog.simulator.runtime.Network;
-import io.chainlog.simulator.workload.Payloads;
-import io.chainlog.storage.LogStore;
 import io.chainlog.storage.memory.MemoryDirectory;
 import io.chainlog.testkit.ExpectedFailure;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** A log that resumes from a former member serves its committed entries, and no others. */
@@ -66,6 +46,7 @@ class UnconfirmedEntryScenarioTest extends Scenario {
   private void assertEntryIsHidden(long offset) {
     assertRecovery();
     runFor(4_000);
+    cluster.getNodes().forEach(client::closeConnection);
     for (SimulatedNode member : getMembers()) {
       var range = (Response.OffsetRange) waitForResponse(queryOffsetRange(member));
       assertThat(range.gaps().getFirst().fromOffset()).isEqualTo(offset);
@@ -78,7 +59,8 @@ class UnconfirmedEntryScenarioTest extends Scenario {
     assertThat(getReplica(nodeA).listEntryRanges(offset + 1).getLast().toOffset())
         .as("the end of the entries on the disk")
         .isEqualTo(offset + 1);
-    assertThat(waitForResponse(sendAppend(getMembers().getFirst(), unconfirmedRequestId)).toString())
+    assertThat(
+            waitForResponse(sendAppend(getMembers().getFirst(), unconfirmedRequestId)).toString())
         .contains("REQUEST_UNDECIDABLE");
   }
 
@@ -100,7 +82,9 @@ class UnconfirmedEntryScenarioTest extends Scenario {
     assertEntryIsHidden(3);
   }
 
-  /** Only the recorded terms show that the entries above its stored commit offset have committed. */
+  /**
+   * Only the recorded terms show that the entries above its stored commit offset have committed.
+   */
   @RepeatedTest(SEED_COUNT)
   void keepsTheAcknowledgedEntriesOfACrashedHead() {
     startChain(3);
@@ -174,5 +158,23 @@ class UnconfirmedEntryScenarioTest extends Scenario {
     network.healNetwork();
 
     assertEntryIsHidden(4);
+  }
+
+  /** The survivor's disk equals that in {@link #hidesTheReplacedEntryInAnAdoption}. */
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "last-entries-of-sole-survivor", message = "offsets that were given up")
+  void keepsTheLastAcknowledgedEntryIfOnlyTheHeadOutlastsTheControllers() {
+    startChain(3);
+    runFor(2_000);
+    appendEntries(1);
+    operator.setAdoptsNodeState(true);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getConsensus().restoreLog(0);
+    List.of(nodeB, nodeC).forEach(SimulatedNode::wipeDisk);
+
+    log.allowLossOfUnconfirmedEntries();
+    assertRecovery();
+
+    assertThat(log.getLostRanges()).as("offsets that were given up").isEmpty();
   }
 }

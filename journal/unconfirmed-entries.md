@@ -1,0 +1,38 @@
+# A survivor's unconfirmed entries
+
+## Problem
+
+A log that resumes from a former member must serve none of its entries that a lost chain replaced, and drop none that was acknowledged. Its stored commit
+offset lags by up to 1 s, so neither its end nor that offset is the answer. Both wrong answers were shown on real processes; see
+[unconfirmed-entry-after-lost-end](bugs/unconfirmed-entry-after-lost-end.md). The options were reasoned, and only the chosen ones were built.
+
+## Which entries are confirmed
+
+| Option | Assessment |
+| --- | --- |
+| Those below the survivor's commit offset | Gives up the last second of a crashed member's acknowledged entries. |
+| Record each marker before it may commit | Exact, but every change of head waits for a poll and a Raft commit. |
+| **Record the last terms together with the activation** | Chosen. The controllers write that record anyway, and an active epoch's history is final, so a marker that never committed cannot mislead. |
+
+Between an epoch's first commit and its record, the recorded chains still decide if the head was upstream of the survivor, if its own disk still has the entries, or if a running member lacks the marker.
+The first version lacked the second case, and gave up an acknowledged entry in 1 of 1,000 random runs. It also ignored the table in an adoption that only lost catalogs had caused, which `StorageScenarioTest` caught.
+Only a new head whose whole chain is lost within that interval leaves the commit offsets as evidence. So does an adoption, which adds the entries that a whole chain holds.
+A report has three terms and the table eight. A survivor that has missed more falls back to its commit offset.
+
+## How the others are given up
+
+| Option | Assessment |
+| --- | --- |
+| Truncate them, and save them in a side file | A new order, a new file, and a new reader for `node dump`. Their request ids would be lost. |
+| Give them up as a lost range | Kafka consumers stop at such a range, and a retry would get `REQUEST_EXPIRED`, which means that it was stored. |
+| **Extend the lost end downwards, and leave them on the disks** | Chosen. Nodes already refuse entries that they hold in an accepted loss, so it needs no new format. |
+
+The extension is a second `DataLoss` of the same epoch. It becomes an accepted loss only when a running epoch starts, because the search of the archive may replace the suffix first.
+
+## What stays
+
+Where the evidence is missing, acknowledged entries above the known commit offsets are given up, named in the preview, and kept for `node dump`. Before the finalization to
+cluster version 5 no terms are recorded, so that applies to every survivor that has missed an active epoch.
+`UnconfirmedEntryScenarioTest.keepsTheLastAcknowledgedEntryIfOnlyTheHeadOutlastsTheControllers` is the expected failure, `last-entries-of-sole-survivor`. Its disks equal those of a run in which that entry was replaced.
+
+The request ids of hidden entries stay in the client index. They count for a client's highest id, and once the entries are trimmed, a retry gets `REQUEST_EXPIRED`.
