@@ -1,5 +1,6 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.protocol.TopicNames;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
@@ -261,10 +262,12 @@ public final class StaleStateGuard {
     var signs = new RollbackSigns(state, observations.viewNodes(nowMs));
     for (LogRecord log : logs) {
       TopicDescriptor topic = state.getTopicOfLog(log).value();
-      // Only the archive can show that all disks are old. A read-only one may be another cluster's.
+      // Only the archive can show that all disks are old. A read-only one may be another cluster's,
+      // and no gap hides the checkpoints that a restore has left out.
       LogRecord nextLog =
           topic.archive().isEnabled()
                   && !topic.archive().readOnly()
+                  && !topic.name().equals(TopicNames.CHECKPOINTS)
                   && signs.haveAllSourcesRestarted(log)
               ? ArchiveRecovery.orderSearch(topic, log, next.baseEpoch() + 1)
               : log;
