@@ -1,6 +1,5 @@
 package io.chainlog.controller.admin;
 
-import io.chainlog.protocol.TopicNames;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
@@ -16,6 +15,7 @@ import io.chainlog.controller.state.LogRecord;
 import io.chainlog.controller.state.NodeRecord;
 import io.chainlog.controller.state.RestoreRecord;
 import io.chainlog.controller.state.UnverifiedState;
+import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
