@@ -69,9 +69,13 @@ final class PendingAppend implements ResponseHandler {
         && finalRefusal.getErrorCode() != ErrorCode.PERMISSION_DENIED;
   }
 
-  /** An unresolved attempt may have stored it, so it holds back no successor of that attempt. */
+  /**
+   * An unresolved attempt has stored it, so it holds back no successor of that attempt. An explicit
+   * id may instead be that of another entry, which no successor may pass.
+   */
   boolean isStoredAndTrimmed() {
-    return hasUnresolvedAttempt
+    return isAutomatic
+        && hasUnresolvedAttempt
         && finalRefusal != null
         && finalRefusal.getErrorCode() == ErrorCode.REQUEST_EXPIRED;
   }

@@ -14,6 +14,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import io.chainlog.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -85,17 +86,29 @@ class AbandonedAppendTest {
 
   @Test
   void completesTheSuccessorOfAnEntryThatWasStoredAndTrimmed() {
-    network.awaitResult(submitUnresolvedAppends(2, 3));
+    checkSuccessorOfTrimmedEntry(Request.NO_REQUEST_ID, Request.NO_REQUEST_ID);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "successor-of-trimmed-unknown-append", message = "request ids")
+  void completesTheSuccessorOfATrimmedEntryWithAnExplicitId() {
+    checkSuccessorOfTrimmedEntry(2, 3);
+  }
+
+  private void checkSuccessorOfTrimmedEntry(long... requestIds) {
+    long successorId = network.awaitResult(submitUnresolvedAppends(requestIds)).requestId();
     cluster.script =
         request ->
             request instanceof Request.Append append
-                    && EntryFormat.getRequestId(append.entry(), 0) == 2
+                    && EntryFormat.getRequestId(append.entry(), 0) == successorId - 1
                 ? refuseRequest(request, ErrorCode.REQUEST_EXPIRED)
                 : null;
 
-    network.awaitResult(appendText(client, 4, "later")).getOffsetOrThrow();
+    network.awaitResult(appendText(client, successorId + 1, "later")).getOffsetOrThrow();
 
-    assertThat(listRequestIds()).containsExactly(1L, 3L, 4L);
+    assertThat(listRequestIds())
+        .as("request ids")
+        .containsExactly(1L, successorId, successorId + 1);
   }
 
   /** Returns the result of the last append. */

@@ -46,7 +46,6 @@ public final class SimulatedCluster {
   private final Map<String, SimulatedNode> nodesByName = new HashMap<>();
   private final TreeMap<Integer, ChainConfiguration> chains = new TreeMap<>();
   private final List<Consumer<ChainConfiguration>> epochListeners = new ArrayList<>();
-  private final List<Consumer<ChainConfiguration>> chainListeners = new ArrayList<>();
   private final Map<String, String> sitesByMachine = new HashMap<>();
   private List<String> sites = List.of();
   private ClusterShape shape;
@@ -325,11 +324,6 @@ public final class SimulatedCluster {
     epochListeners.add(listener);
   }
 
-  /** Like {@link #addEpochListener}, for every change of a chain. */
-  public void addChainListener(Consumer<ChainConfiguration> listener) {
-    chainListeners.add(listener);
-  }
-
   /**
    * Returns whether a live process has the directory of {@code identity}, and no fault has cut its
    * log short.
@@ -383,7 +377,6 @@ public final class SimulatedCluster {
       ChainConfiguration previous = chains.put(chain.logId(), chain);
       if (!chain.equals(previous)) {
         loop.writeTrace(() -> "TABLE " + chain);
-        chainListeners.forEach(listener -> listener.accept(chain));
       }
       if (previous == null || previous.epoch() < chain.epoch()) {
         epochListeners.forEach(listener -> listener.accept(chain));

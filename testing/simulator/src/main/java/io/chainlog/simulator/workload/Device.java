@@ -3,7 +3,6 @@ package io.chainlog.simulator.workload;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.LogName;
 import io.chainlog.client.core.ClientCore;
-import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
@@ -13,8 +12,6 @@ import io.chainlog.simulator.invariant.ReferenceLog;
 import io.chainlog.simulator.invariant.RequestKey;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
@@ -114,41 +111,15 @@ public final class Device {
     if (key == null || log.findEntry(key) == null) {
       return;
     }
-    long reusedOffset = Objects.requireNonNull(log.findEntry(key)).offset();
-    var nextKey = new RequestKey(clientId, requestIdOfAppend.applyAsLong(submittedCount));
     var uncommittableKey = new RequestKey(clientId, -1 - submittedCount);
     cluster.getChecker().recordSubmission(log.getLogId(), uncommittableKey);
     client.append(
         logName,
         key.requestId(),
         Payloads.createPayload(key, 1),
-        result -> {
-          if (!cluster.getGateways().isEmpty() && result.status() == AppendResult.Status.UNKNOWN) {
-            releaseAfterTrim(nextKey, reusedOffset);
-          }
-          cluster.getChecker().recordAbandonment(log.getLogId(), uncommittableKey);
-        });
+        _ -> cluster.getChecker().recordAbandonment(log.getLogId(), uncommittableKey));
     sendAppend(key, _ -> {});
     submitAppend();
-  }
-
-  /**
-   * Behind gateways the client resends unknown appends. Once the entry at {@code reusedOffset} is
-   * trimmed, the reuse of its id looks like a stored attempt, so {@code nextKey} may commit.
-   */
-  private void releaseAfterTrim(RequestKey nextKey, long reusedOffset) {
-    int logId = log.getLogId();
-    var isReleased = new AtomicBoolean();
-    Consumer<ChainConfiguration> listener =
-        chain -> {
-          if (chain.logId() == logId
-              && chain.trimOffset() > reusedOffset
-              && !isReleased.getAndSet(true)) {
-            cluster.getChecker().recordResubmission(logId, nextKey);
-          }
-        };
-    cluster.getChains().forEach(listener);
-    cluster.addChainListener(listener);
   }
 
   void checkRefusedAppends() {
