@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -376,6 +377,22 @@ class HttpApiTest {
 
     assertThat(lines.next()).contains("\"UNAVAILABLE\"");
     assertThat(followLog().next()).contains("\"payload\":\"x\"");
+  }
+
+  @Test
+  void endsAStreamWithARetryableErrorWhenNoMemberAnswers() throws Exception {
+    startCluster(SecurityConfig.LOOPBACK_ONLY, "a", "b");
+    assertThat(http.sendPost(APPEND + 1, "x")).startsWith("200");
+    Iterator<String> lines = followLog();
+    assertThat(lines.next()).contains("\"payload\":\"x\"");
+
+    // The controller keeps it in the chain, so no read barrier passes.
+    cluster.servers.get("b").close();
+
+    assertThat(CompletableFuture.supplyAsync(lines::next))
+        .succeedsWithin(Duration.ofSeconds(60))
+        .asString()
+        .contains("\"UNAVAILABLE\"", "no member");
   }
 
   @Test

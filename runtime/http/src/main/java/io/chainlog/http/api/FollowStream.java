@@ -36,6 +36,9 @@ final class FollowStream implements SubscriptionListener {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final long KEEPALIVE_INTERVAL_SECONDS = 5;
 
+  /** Several failovers. Another server may reach the members, if this one is cut off. */
+  private static final int MAX_SILENCE_SECONDS = 4;
+
   /** Its lines share a generator, which costs more to create than a short line does to write. */
   private record Chunk(ByteBuf buffer, JsonGenerator generator) {}
 
@@ -51,6 +54,12 @@ final class FollowStream implements SubscriptionListener {
   private @Nullable Subscription subscription;
   private @Nullable Chunk pendingChunk;
   private boolean flushScheduled;
+
+  /** Whether a member has answered, or the stream has waited for memory, since the last check. */
+  private volatile boolean hasProgress;
+
+  /** Only the channel's thread uses it. */
+  private int silentCheckCount;
 
   /** Sends the head of the response. */
   FollowStream(
@@ -82,6 +91,9 @@ final class FollowStream implements SubscriptionListener {
                 KEEPALIVE_INTERVAL_SECONDS,
                 TimeUnit.SECONDS);
     channel.closeFuture().addListener(_ -> keepalive.cancel(false));
+    Future<?> silenceCheck =
+        channel.eventLoop().scheduleWithFixedDelay(this::checkSilence, 1, 1, TimeUnit.SECONDS);
+    channel.closeFuture().addListener(_ -> silenceCheck.cancel(false));
     channel
         .pipeline()
         .addFirst(
@@ -100,6 +112,7 @@ final class FollowStream implements SubscriptionListener {
 
   @Override
   public void handleEntry(LogEntry entry) {
+    recordProgress();
     if (!exchange.getOutputAccount().requestSpace(ReadResponse.estimateEncodedBytes(entry))) {
       // A paused subscription would retain the entry's batch.
       Objects.requireNonNull(subscription).close();
@@ -119,6 +132,11 @@ final class FollowStream implements SubscriptionListener {
       flushScheduled = true;
       client.getEventLoop().execute(this::runScheduledFlush);
     }
+  }
+
+  @Override
+  public void handleLatestOffset(long latestOffset) {
+    recordProgress();
   }
 
   @Override
@@ -155,6 +173,7 @@ final class FollowStream implements SubscriptionListener {
           if (!channel.isOpen()) {
             return;
           }
+          recordProgress();
           if (client.getEventLoop().isShuttingDown()) {
             endStream(ErrorCode.UNAVAILABLE, "the node's client is closed");
           } else if (channel.isWritable()
@@ -187,6 +206,24 @@ final class FollowStream implements SubscriptionListener {
       if (!channel.isWritable()) {
         Objects.requireNonNull(subscription).pauseDelivery();
       }
+    }
+  }
+
+  private void recordProgress() {
+    if (!hasProgress) {
+      hasProgress = true;
+    }
+  }
+
+  /** Counts checks instead of time, so that a pause of this process ends no stream. */
+  private void checkSilence() {
+    silentCheckCount = hasProgress || !channel.isWritable() ? 0 : silentCheckCount + 1;
+    hasProgress = false;
+    if (silentCheckCount == MAX_SILENCE_SECONDS) {
+      endStream(
+          ErrorCode.UNAVAILABLE,
+          "no member of log %s has answered this server for %d s; continue at another server, or retry"
+              .formatted(log, MAX_SILENCE_SECONDS));
     }
   }
 

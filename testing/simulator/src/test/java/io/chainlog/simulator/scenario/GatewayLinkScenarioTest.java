@@ -281,7 +281,15 @@ class GatewayLinkScenarioTest extends GatewayScenario {
                 && (names.contains(from) || cluster.getSite(from).equals(site))
                     != (names.contains(to) || cluster.getSite(to).equals(site)));
 
+    long takeoverCount = countTakeovers(isolated);
+    fleet.runLoad(APPENDS_PER_SECOND, 1_000);
+
+    assertThat(countTakeovers(isolated)).isEqualTo(takeoverCount);
     assertService(1_500);
+  }
+
+  private static long countTakeovers(List<SimulatedGateway> gateways) {
+    return gateways.stream().mapToLong(each -> each.getCounts().takeoverCount()).sum();
   }
 
   @RepeatedTest(2)
