@@ -7,6 +7,7 @@ import io.chainlog.controller.state.ReplicaMove;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,29 +144,44 @@ public final class Balancer {
   }
 
   /**
-   * Returns the nodes to which a replica may move. While a holder in a site without a member has
-   * most of the log or may return with it, no other node starts a copy, unless the log is tiny.
+   * Returns the nodes to which {@code source} may move. While a holder that would lower the domain
+   * cost has most of the log or may return with it, only a node with a still lower cost may start a
+   * copy.
    */
-  private static Stream<ReplicaView> listMoveTargets(ChainView view, Placement placement) {
-    // A short copy is worth only the wait for a restart.
-    long holderWaitMs =
+  private static Stream<ReplicaView> listMoveTargets(
+      ChainView view, NodeView source, List<NodeView> peers, Placement placement) {
+    int sourceCost = computeSourceCost(source, peers);
+    ToIntFunction<ReplicaView> computeCost =
+        replica -> Placement.computeDomainCost(replica.node(), peers);
+    List<ReplicaView> awaitedHolders =
+        view.replicas().values().stream()
+            .filter(holder -> computeCost.applyAsInt(holder) < sourceCost)
+            .filter(holder -> isAwaitedTarget(view, holder, source, placement))
+            .toList();
+    int costLimit = awaitedHolders.stream().mapToInt(computeCost).min().orElse(sourceCost);
+    return Stream.concat(
+        awaitedHolders.stream().filter(holder -> computeCost.applyAsInt(holder) == costLimit),
+        listCopyTargets(view, placement)
+            .filter(candidate -> computeCost.applyAsInt(candidate) < costLimit));
+  }
+
+  private static boolean isAwaitedTarget(
+      ChainView view, ReplicaView holder, NodeView source, Placement placement) {
+    NodeView node = holder.node();
+    // A short copy is worth only the wait for a restart, and a tiny one none for a site.
+    long timeoutMs =
         view.getLogBytes() <= ChainView.SHORT_COPY_BYTES
             ? Timeouts.BALANCE_MS
             : Timeouts.MAX_HOLDER_WAIT_MS;
-    List<ReplicaView> returning =
-        view.replicas().values().stream()
-            .filter(holder -> view.wouldAddSite(holder) && holder.canReturn())
-            .filter(holder -> holder.node().poll() == null || view.isShortCopy(holder))
-            .filter(holder -> !isUnfitForTooLong(view, holder))
-            .filter(_ -> view.getLogBytes() > ChainView.MIN_SAVED_BYTES)
-            .filter(
-                holder ->
-                    holder.isAwaitedWithSite()
-                        || holder.node().timeSinceLastPollMs() < holderWaitMs)
-            .toList();
-    if (!returning.isEmpty()) {
-      return returning.stream();
-    }
+    return HolderWait.isAwaited(view, holder, timeoutMs)
+        && (view.getLogBytes() > ChainView.MIN_SAVED_BYTES
+            || node.isInMaintenance()
+            || node.timeSinceLastPollMs() < timeoutMs)
+        && (node.poll() == null || view.isShortCopy(holder))
+        && !isUnfitForTooLong(view, holder, source, placement);
+  }
+
+  private static Stream<ReplicaView> listCopyTargets(ChainView view, Placement placement) {
     // A log in one site cannot wait for its turn.
     boolean isInOneSite =
         SiteLabels.countSites(view.getRegisteredMembers().stream().map(ReplicaView::getSite)) < 2;
@@ -176,10 +192,19 @@ public final class Balancer {
                 isInOneSite || placement.getSiteLoads().acceptsPlannedCopy(view, candidate));
   }
 
-  /** Returns whether {@code holder} runs but stalls or is slow, and is not worth a longer wait. */
-  private static boolean isUnfitForTooLong(ChainView view, ReplicaView holder) {
+  /**
+   * Returns whether {@code holder} runs but stalls, is slow or lacks space, and is not worth a
+   * longer wait.
+   */
+  private static boolean isUnfitForTooLong(
+      ChainView view, ReplicaView holder, NodeView source, Placement placement) {
     return holder.node().isLive()
-        && (holder.avoided() || holder.node().isSlow())
+        && !holder.node().isInMaintenance()
+        && (holder.avoided()
+            || holder.node().isSlow()
+            || !placement.getSpace().fitsCopy(view, holder)
+            || !placement.getSpace().fitsGrowth(view, holder)
+            || !isDedicatedOrLeavesHeadroom(view, holder, source, placement))
         && (view.getLogBytes() <= ChainView.SHORT_COPY_BYTES
             || Math.min(view.epochAgeMs(), holder.node().uptimeMs())
                 >= Timeouts.MAX_HOLDER_WAIT_MS);
@@ -194,20 +219,13 @@ public final class Balancer {
     List<NodeView> members = listMemberNodes(view);
     for (NodeView source : members.reversed()) {
       List<NodeView> peers = listPeers(members, source);
-      // A missing label moves nothing, or labelling a cluster node by node would move everything.
-      int cost =
-          source.getSite().isEmpty()
-              ? Placement.countSharedDomains(source, peers)
-              : Placement.computeDomainCost(source, peers);
       ReplicaView target =
-          cost == 0
+          computeSourceCost(source, peers) == 0
               ? null
               : placement.chooseReplica(
                   view,
                   peers,
-                  listMoveTargets(view, placement)
-                      .filter(
-                          candidate -> Placement.computeDomainCost(candidate.node(), peers) < cost)
+                  listMoveTargets(view, source, peers, placement)
                       .filter(
                           candidate ->
                               candidate.node().isSteady()
@@ -215,18 +233,26 @@ public final class Balancer {
                       .filter(candidate -> isTarget(view, candidate, placement))
                       .filter(
                           candidate ->
-                              placement.getLoads().countReplicas(candidate.getId())
-                                      <= (view.getChain()
-                                              .learners()
-                                              .contains(candidate.getIdentity())
-                                          ? 1
-                                          : 0)
-                                  || leavesHeadroom(view, candidate, source, placement)));
+                              isDedicatedOrLeavesHeadroom(view, candidate, source, placement)));
       if (target != null) {
         return createMove(view, source, target, placement);
       }
     }
     return null;
+  }
+
+  /** A missing label moves nothing, or labelling a cluster node by node would move everything. */
+  static int computeSourceCost(NodeView source, List<NodeView> peers) {
+    return source.getSite().isEmpty()
+        ? Placement.countSharedDomains(source, peers)
+        : Placement.computeDomainCost(source, peers);
+  }
+
+  private static boolean isDedicatedOrLeavesHeadroom(
+      ChainView view, ReplicaView target, NodeView source, Placement placement) {
+    int ownReplicaCount = view.getChain().learners().contains(target.getIdentity()) ? 1 : 0;
+    return placement.getLoads().countReplicas(target.getId()) <= ownReplicaCount
+        || leavesHeadroom(view, target, source, placement);
   }
 
   /** Returns the move that lowers the imbalance most, or null. */
@@ -330,7 +356,7 @@ public final class Balancer {
     return view.getRegisteredMembers().stream().map(ReplicaView::node).toList();
   }
 
-  private static List<NodeView> listPeers(List<NodeView> members, NodeView source) {
+  static List<NodeView> listPeers(List<NodeView> members, NodeView source) {
     return members.stream().filter(peer -> !peer.getId().equals(source.getId())).toList();
   }
 }

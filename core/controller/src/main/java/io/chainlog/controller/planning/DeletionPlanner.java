@@ -41,7 +41,12 @@ final class DeletionPlanner {
     if (holder.node().node().draining()) {
       return Timeouts.BALANCE_MS;
     }
-    return view.wouldAddSite(holder) && holder.canReturn() && view.isShortCopy(holder)
+    if (holder.node().isInMaintenance() && holder.canReturn()) {
+      return Long.MAX_VALUE;
+    }
+    return holder.canReturn()
+            && view.isShortCopy(holder)
+            && HolderWait.lowersDomainCost(view, holder)
         ? Timeouts.RETURNED_HOLDER_DELETION_MS
         : Timeouts.DELETION_MS;
   }

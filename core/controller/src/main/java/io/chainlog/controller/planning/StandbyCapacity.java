@@ -18,10 +18,18 @@ final class StandbyCapacity {
     loads = placement.getLoads();
   }
 
+  /** A node in maintenance starts no copy, but resumes as the standby of a log that it holds. */
+  static boolean acceptsStandby(NodeView node) {
+    return node.isUsable()
+        && !node.isDiskFull()
+        && !node.node().draining()
+        && !node.health().inBackoff();
+  }
+
   /** Returns whether the node can afford a further standby, if that is small enough. */
   boolean hasHeadroom(NodeView node) {
     return isMeasured(node)
-        && node.isAvailable()
+        && acceptsStandby(node)
         && !loads.isOvercommitted(node.getId())
         && node.getUtilization().computePercent() < MAX_UTILIZATION_PERCENT
         && computeSpareBytes(node) >= 0;

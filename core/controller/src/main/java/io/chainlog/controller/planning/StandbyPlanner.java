@@ -59,7 +59,7 @@ public final class StandbyPlanner {
     uncoveredLogCount = logs.stream().filter(log -> log.chain().learners().isEmpty()).count();
     for (NodeView node : placement.getNodes()) {
       if (loads.countReplicas(node.getId()) == 0 && !holdsSeveralLogs(node)) {
-        if (node.isAvailable()) {
+        if (StandbyCapacity.acceptsStandby(node)) {
           idleNodeIds.add(node.getId());
         }
       } else if (isEnabled && capacity.hasHeadroom(node)) {
@@ -152,10 +152,7 @@ public final class StandbyPlanner {
 
   /** A node gives up one standby in a round, because its reports show the effect only later. */
   private void releaseStandbys(List<LogRecord> logs, IntFunction<ChainView> viewChain) {
-    // The spares of a site that is down return with it.
-    boolean awaitsSpares =
-        placement.getNodes().stream()
-            .anyMatch(node -> node.health().awaitedWithSite() && !node.isLive() && !node.isLost());
+    boolean awaitsSpares = placement.getNodes().stream().anyMatch(this::isAwaitedSpare);
     var exceededNodeIds = new HashSet<String>();
     var dedicatedNodeIds = new HashSet<String>();
     for (NodeView node : placement.getNodes()) {
@@ -187,6 +184,15 @@ public final class StandbyPlanner {
     }
   }
 
+  /** The spares of a site that is down return with it, as does a node in maintenance. */
+  private boolean isAwaitedSpare(NodeView node) {
+    return !node.isLost()
+        && ((node.health().awaitedWithSite() && !node.isLive())
+            || (node.isInMaintenance()
+                && !node.isUsable()
+                && loads.countReplicas(node.getId()) == 0));
+  }
+
   /**
    * A former member needs no copy, so a log waits for one that is down before it takes a new node.
    */
@@ -208,13 +214,9 @@ public final class StandbyPlanner {
     }
     boolean awaitsFormerMember =
         formerMembers.stream()
+            .filter(holder -> HolderWait.isAwaited(view, holder, REPLACEMENT_DELAY_MS))
             .map(ReplicaView::node)
-            .anyMatch(
-                node ->
-                    (!node.isUsable() || node.health().inBackoff())
-                        && !node.isLost()
-                        && (node.timeSinceLastPollMs() < REPLACEMENT_DELAY_MS
-                            || node.health().awaitedWithSite()));
+            .anyMatch(node -> !node.isUsable() || node.health().inBackoff());
     // A restart keeps a node busy for a while. Without headroom by then, it deletes its replica.
     boolean awaitsHeadroom =
         formerMembers.stream()
@@ -230,7 +232,7 @@ public final class StandbyPlanner {
     List<ReplicaView> candidates =
         placement
             .listCandidates(view)
-            .filter(spare -> !view.isMember(spare) && !spare.node().isSlow())
+            .filter(spare -> !view.isMember(spare) && spare.node().acceptsPlannedRole())
             .filter(
                 spare ->
                     idleNodeIds.contains(spare.getId()) || acceptsCopy(spare.node(), view.log()))

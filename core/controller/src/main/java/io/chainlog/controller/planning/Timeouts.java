@@ -80,7 +80,9 @@ public final class Timeouts {
   /** How long a former member must be up and outside the chain before its replica is deleted. */
   public static final long DELETION_MS = 60_000;
 
-  /** The same for a holder in a site without a member, which waits for its turn to move back. */
+  /**
+   * The same for a holder that would lower the domain cost, which waits for its turn to move back.
+   */
   public static final long RETURNED_HOLDER_DELETION_MS = 1_800_000;
 
   private Timeouts() {}

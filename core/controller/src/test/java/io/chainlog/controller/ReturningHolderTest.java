@@ -1,0 +1,140 @@
+package io.chainlog.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.LogStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A node that returns with its replica causes no copy, whatever labels the nodes have. */
+class ReturningHolderTest extends LoadFixture {
+  enum Labels {
+    NONE,
+    RACKS,
+    HOSTS,
+    SITES
+  }
+
+  /** Starts six nodes in three domains, and one log with a standby. */
+  private void startLog(Labels labels, long logBytes) {
+    cluster = new ModelCluster(0);
+    for (int index = 0; index < 6; index++) {
+      ModelNode node = addNode(4);
+      String label = "domain" + index % 3;
+      node.rack = labels == Labels.RACKS ? label : "";
+      node.hostLabel = labels == Labels.HOSTS ? label : "";
+      node.site = labels == Labels.SITES ? label : "";
+    }
+    cluster.runFor(300);
+    cluster.createTopic(1);
+    cluster.endOffset = 1000;
+    cluster.logBytes = logBytes;
+    cluster.nodes.forEach(
+        node -> node.replicas.values().forEach(replica -> replica.storedBytes = logBytes));
+    cluster.appendRatesByLogId.put(0, 1000L);
+    cluster.runFor(30_000);
+    assertThat(listStandbyIds(cluster.getLog())).hasSize(1);
+    cluster.copiedBytes = 0;
+  }
+
+  private int getDomainIndex(String nodeId) {
+    return cluster.nodes.indexOf(cluster.getNode(nodeId)) % 3;
+  }
+
+  /** Returns a follower whose replacement by the standby leaves two members in one domain. */
+  private ModelNode selectFollower() {
+    int standbyIndex = getDomainIndex(listStandbyIds(cluster.getLog()).getFirst());
+    return cluster.getMember(getDomainIndex(cluster.getMember(2).id) == standbyIndex ? 1 : 2);
+  }
+
+  private void beginMaintenance(ModelNode node) {
+    assertThat(cluster.sendAdmin(new AdminRequest.BeginMaintenance(node.id, "", 1_800_000)))
+        .isInstanceOf(AdminResponse.Result.class);
+  }
+
+  private void assertRestoredWithoutCopy(Labels labels) {
+    cluster.runFor(120_000);
+    LogStatus log = cluster.getLog();
+    assertThat(cluster.copiedBytes).isZero();
+    assertThat(log.state()).isEqualTo(LogStatus.State.WHOLE);
+    assertThat(listStandbyIds(log)).hasSize(1);
+    if (labels != Labels.NONE) {
+      assertThat(listMemberIds(log).stream().map(this::getDomainIndex)).doesNotHaveDuplicates();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, 1073741824",
+    "RACKS, 1073741824",
+    "RACKS, 1000000",
+    "HOSTS, 1073741824",
+    "SITES, 1073741824",
+    "SITES, 1000000"
+  })
+  void copiesNothingAfterPause(Labels labels, long logBytes) {
+    startLog(labels, logBytes);
+    ModelNode node = selectFollower();
+    node.paused = true;
+    cluster.runFor(1000);
+    node.paused = false;
+    assertRestoredWithoutCopy(labels);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void copiesNothingAfterReboot(Labels labels) {
+    startLog(labels, LOG_BYTES);
+    ModelNode node = selectFollower();
+    node.killProcess();
+    cluster.runFor(240_000);
+    node.startProcess();
+    assertRestoredWithoutCopy(labels);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NONE, false", "NONE, true", "RACKS, false", "HOSTS, false", "SITES, false"})
+  void copiesNothingDuringLongMaintenance(Labels labels, boolean isStandby) {
+    startLog(labels, LOG_BYTES);
+    ModelNode node =
+        isStandby ? cluster.getNode(listStandbyIds(cluster.getLog()).getFirst()) : selectFollower();
+    beginMaintenance(node);
+    node.killProcess();
+    cluster.runFor(600_000);
+    node.startProcess();
+    cluster.runFor(120_000);
+    cluster.sendAdmin(new AdminRequest.EndMaintenance(node.id, ""));
+    assertRestoredWithoutCopy(labels);
+  }
+
+  @Test
+  void copiesNothingDuringRollingRestartOfSharedNodes() {
+    startCluster(6, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000);
+    cluster.runFor(90_000);
+    cluster.copiedBytes = 0;
+    for (ModelNode node : List.copyOf(cluster.nodes)) {
+      beginMaintenance(node);
+      node.killProcess();
+      cluster.runFor(5000);
+      node.startProcess();
+      cluster.runFor(70_000);
+      cluster.sendAdmin(new AdminRequest.EndMaintenance(node.id, ""));
+      cluster.runFor(5000);
+    }
+    assertThat(cluster.copiedBytes).isZero();
+    assertThat(cluster.getStatus().logs()).allMatch(log -> listStandbyIds(log).size() == 1);
+  }
+
+  @Test
+  void restoresDistinctRacksIfHolderStaysDown() {
+    startLog(Labels.RACKS, LOG_BYTES);
+    selectFollower().killProcess();
+    cluster.runFor(330_000);
+    assertThat(cluster.getMemberIds().stream().map(this::getDomainIndex)).doesNotHaveDuplicates();
+  }
+}
