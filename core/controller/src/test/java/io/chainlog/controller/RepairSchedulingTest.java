@@ -2,6 +2,7 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.CopyProgress;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -259,5 +260,23 @@ class RepairSchedulingTest {
     cluster.runFor(20_000);
 
     assertThat(cluster.copiedBytes).isZero();
+  }
+
+  @Test
+  void keepsTargetWhileCopyLimitDelaysItsNextFetch() {
+    var limited = ModelCluster.startCluster(6, 1, 1 << 20);
+    for (ModelNode node : limited.nodes) {
+      node.copyBytesPerSecond = 0;
+      node.copyBlocker = CopyProgress.Blocker.COPY_LIMIT;
+    }
+    limited.getMember(2).killProcess();
+    limited.runFor(5000);
+    List<String> memberIds = limited.getMemberIds();
+    long epoch = limited.getLog().epoch();
+
+    limited.runFor(120_000);
+
+    assertThat(limited.getMemberIds()).hasSize(3).isEqualTo(memberIds);
+    assertThat(limited.getLog().epoch()).isEqualTo(epoch);
   }
 }

@@ -29,7 +29,8 @@ final class ReplicaTracker {
   boolean recordReport(ReplicaReport next, long nowMs) {
     ReplicaReport previous = report;
     report = next;
-    if (next.copy().blocker() == CopyProgress.Blocker.QUEUED) {
+    if (next.copy().blocker() == CopyProgress.Blocker.QUEUED
+        || next.copy().blocker() == CopyProgress.Blocker.COPY_LIMIT) {
       // The timer only pauses, so that a copy that fails in each of its turns counts as stalled.
       copyProgressTimeMs += nowMs - reportTimeMs;
     }
