@@ -266,4 +266,25 @@ class AdminConditionTest {
     assertThatThrownBy(() -> AdminJson.decodeRequest(json))
         .hasMessageContaining("unknown keys [\"revision\"]");
   }
+
+  @Test
+  void refusesSiteOrRackRequestAfterChangeOfItsNode() {
+    for (ModelNode node : List.of(cluster.addNode(), cluster.addNode())) {
+      node.site = "site-" + node.id;
+      node.rack = "rack-" + node.id;
+    }
+    cluster.runFor(1000);
+    cluster.sendAdmin(new AdminRequest.BeginMaintenance("n3", "", 60_000));
+
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.DrainSite("site-n3", false), condition), "has applied");
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.EndMaintenance("", "rack-n3"), condition),
+        "has applied");
+    assertThat(
+            cluster.sendAdmin(new AdminRequest.BeginMaintenance("", "rack-n4", 60_000), condition))
+        .isInstanceOf(AdminResponse.Result.class);
+    cluster.assertRefusal(
+        cluster.sendAdmin(new AdminRequest.DrainNode("n4", false), condition), "has applied");
+  }
 }

@@ -11,6 +11,7 @@ import io.chainlog.cluster.wire.VersionCheck;
 import io.chainlog.controller.state.Change;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.LogRecord;
+import io.chainlog.controller.state.NodeRecord;
 import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,9 @@ public final class AdminHistory {
   /** An adoption depends on every other subject, and can change it. */
   static final String ADOPTION_SUBJECT =
       AdminJson.formatSubject(new AdminRequest.AdoptNodeState(List.of(), false));
+
+  private static final String RESUME_ALL_SUBJECT =
+      AdminJson.formatSubject(new AdminRequest.ResumeAllLogs(false));
 
   private final ClusterState state;
 
@@ -188,14 +192,38 @@ public final class AdminHistory {
         .filter(change -> !(isIdempotent(request) && change.request().equals(json)))
         .filter(
             change ->
-                change.subject().startsWith(subject)
-                    || subject.startsWith(change.subject())
+                hasOverlap(subject, change.subject())
                     || change.subject().equals(compactedSubject)
                     || change.subject().equals(ADOPTION_SUBJECT)
                     || subject.equals(ADOPTION_SUBJECT))
         .map(change -> "revision %d has applied %s".formatted(change.revision(), change.request()))
         .findFirst()
         .orElse(null);
+  }
+
+  private boolean hasOverlap(String firstSubject, String secondSubject) {
+    List<String> secondPrefixes = expandSubject(secondSubject);
+    return expandSubject(firstSubject).stream()
+        .anyMatch(
+            first ->
+                secondPrefixes.stream()
+                    .anyMatch(second -> first.startsWith(second) || second.startsWith(first)));
+  }
+
+  /** Returns {@code subject}, and the subjects of the nodes or topics that it contains. */
+  private List<String> expandSubject(String subject) {
+    var subjects = new ArrayList<>(List.of(subject));
+    if (subject.equals(RESUME_ALL_SUBJECT)) {
+      subjects.add("topic/");
+    } else if (subject.startsWith("site/") || subject.startsWith("rack/")) {
+      for (NodeRecord node : state.getNodes()) {
+        if (subject.equals("site/" + node.descriptor().site() + "/")
+            || subject.equals("rack/" + node.descriptor().rack() + "/")) {
+          subjects.add("node/" + node.getIdentity().nodeId() + "/");
+        }
+      }
+    }
+    return subjects;
   }
 
   /** A request that gives up data does not identify it, so a repetition can give up other data. */
