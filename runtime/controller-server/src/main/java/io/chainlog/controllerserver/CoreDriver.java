@@ -17,6 +17,7 @@ import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.transport.EventLoopScheduler;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
@@ -27,6 +28,9 @@ import org.slf4j.LoggerFactory;
 /** Moves the events of Raft and of the sockets to the one thread of the {@link ControllerCore}. */
 final class CoreDriver implements ReplicatedState {
   private static final Logger LOGGER = LoggerFactory.getLogger(CoreDriver.class);
+
+  /** Below the 2 s for which a node's relay waits for the response. */
+  private static final Duration VERSION_QUERY_TIMEOUT = Duration.ofMillis(1500);
 
   private final EventLoopScheduler scheduler;
   private final Consumer<Throwable> failureHandler;
@@ -84,10 +88,21 @@ final class CoreDriver implements ReplicatedState {
             redirectHandler.accept(findLeaderAddress());
           } else if (call.request() instanceof AdminRequest.ReplaceController replacement) {
             replaceController(call, replacement, responseHandler);
+          } else if (call.request() instanceof AdminRequest.FinalizeUpgrade) {
+            finalizeUpgrade(call, responseHandler);
           } else {
             core.handleAdmin(call, responseHandler);
           }
         });
+  }
+
+  /** A follower may have restarted with an earlier release since its last status. */
+  private void finalizeUpgrade(AdminCall call, Consumer<AdminResponse> responseHandler) {
+    var _ =
+        getReplica()
+            .refreshVersions(VERSION_QUERY_TIMEOUT)
+            .thenCompose(_ -> callCore(call))
+            .thenAccept(responseHandler);
   }
 
   /** The deadline of {@code call} is a cluster time, which the revision has. */

@@ -184,6 +184,21 @@ class ControllerReplacementTest {
     assertThat(response.get()).isInstanceOf(AdminResponse.Result.class);
   }
 
+  @Test
+  void discardsVersionOfStoppedFollowerBeforeFinalization() {
+    await().until(() -> listControllers().stream().allMatch(member -> member.latestVersion() > 0));
+    String followerId =
+        listControllers().stream().filter(member -> !member.leader()).findAny().orElseThrow().id();
+    servers.remove(followerId).close();
+
+    askLeader(new AdminRequest.FinalizeUpgrade(/* preview= */ true));
+
+    assertThat(listControllers())
+        .filteredOn(member -> member.id().equals(followerId))
+        .extracting(ControllerStatus::latestVersion)
+        .containsExactly(0);
+  }
+
   private static AdminRequest createReplacement(String oldId, ControllerPeer added) {
     return new AdminRequest.ReplaceController(
         oldId, added.id(), added.raftAddress(), added.pollAddress(), false);

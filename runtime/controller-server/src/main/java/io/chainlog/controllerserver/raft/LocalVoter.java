@@ -101,6 +101,10 @@ final class LocalVoter {
     peerVersions.put(peer.id(), ClusterVersion.decodeField(peer.latestVersion()));
   }
 
+  void clearPeerVersion(String id) {
+    peerVersions.remove(id);
+  }
+
   /** Returns the highest cluster version that a controller supports as of its last status, or 0. */
   int getLatestVersion(String id) {
     return id.equals(division.getId().toString())

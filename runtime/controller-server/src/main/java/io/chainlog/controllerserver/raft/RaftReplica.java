@@ -284,6 +284,25 @@ public final class RaftReplica implements Closeable {
     return voter.getLatestVersion(id);
   }
 
+  /**
+   * Queries all other members. Once it completes, {@link #getLatestVersion} is from a status after
+   * this call, or is 0 for a member that has not answered within {@code timeout}.
+   */
+  public CompletableFuture<Void> refreshVersions(Duration timeout) {
+    return CompletableFuture.allOf(
+        getMembers().stream()
+            .filter(peer -> !peer.id().equals(getId()))
+            .map(
+                peer ->
+                    probeController(peer, timeout)
+                        .exceptionally(
+                            _ -> {
+                              voter.clearPeerVersion(peer.id());
+                              return null;
+                            }))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   public Status getStatus() {
     return new Status(
         division.getInfo().getCurrentTerm(),
