@@ -21,7 +21,11 @@ import java.util.stream.Stream;
 /** Runs an operator's request to replace or add one member of the Raft group, on the leader. */
 final class ControllerReplacement {
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(20);
-  private static final Duration MEMBER_CHANGE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Applies to a request without a deadline. */
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(50);
+
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
 
   private final RaftReplica replica;
   private final ReplaceController request;
@@ -36,7 +40,7 @@ final class ControllerReplacement {
     // The last tenth is for the answer, which must reach the command before it times out.
     timeout =
         condition.deadlineMs() == 0
-            ? STARTUP_TIMEOUT.plus(MEMBER_CHANGE_TIMEOUT)
+            ? DEFAULT_TIMEOUT
             : Duration.ofMillis(Math.max(condition.deadlineMs(), timeMs) - timeMs)
                 .dividedBy(10)
                 .multipliedBy(9);
@@ -157,14 +161,13 @@ final class ControllerReplacement {
 
   private CompletableFuture<AdminResponse> changeMembers(
       List<ControllerPeer> expectedMembers, List<ControllerPeer> members, List<String> effects) {
-    Duration changeTimeout = limitTimeout(MEMBER_CHANGE_TIMEOUT);
+    Duration changeTimeout = limitTimeout(MAX_TIMEOUT);
     if (!changeTimeout.isPositive()) {
       return createExpiry();
     }
     return replica
         .changeMembers(expectedMembers, members, changeTimeout)
-        .thenCompose(
-            _ -> replica.awaitReplication(request.newId(), limitTimeout(MEMBER_CHANGE_TIMEOUT)))
+        .thenCompose(_ -> replica.awaitReplication(request.newId(), limitTimeout(MAX_TIMEOUT)))
         .handle(
             (_, failure) ->
                 failure == null

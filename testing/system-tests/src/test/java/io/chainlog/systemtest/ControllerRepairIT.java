@@ -9,6 +9,7 @@ import static io.chainlog.systemtest.support.Clusters.fetchWholeChain;
 import static io.chainlog.systemtest.support.Clusters.waitForRepair;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
@@ -19,6 +20,7 @@ import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.systemtest.support.Cli;
+import io.chainlog.systemtest.support.CommandResult;
 import io.chainlog.systemtest.support.VerifiedLoad;
 import io.chainlog.transport.HostPort;
 import java.io.IOException;
@@ -27,11 +29,17 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The runbook's procedures for lost controllers, under load. */
 final class ControllerRepairIT {
@@ -56,8 +64,9 @@ final class ControllerRepairIT {
     cluster.close();
   }
 
-  @Test
-  void replacesLostController() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesLostController(boolean startsLate) throws IOException {
     LocalProcess lost = cluster.getControllers().getLast();
     lost.killProcess();
     // The new controller takes the lost one's ports, which are known to be free.
@@ -68,15 +77,24 @@ final class ControllerRepairIT {
                 controller ->
                     controller.equals(lost) ? newPeer : formatPeer(controller.getId(), controller))
             .collect(Collectors.joining(","));
+    Supplier<CommandResult> runReplacement =
+        () ->
+            cli.runCommand(
+                "controller replace %s --with %s --yes --timeout 90s"
+                    .formatted(lost.getId(), newPeer));
+    if (startsLate) {
+      var result = CompletableFuture.supplyAsync(runReplacement, Thread::startVirtualThread);
+      // A node limits the deadline of other admin requests to 5 s.
+      assertThatThrownBy(() -> result.get(7, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+      runReplacement = result::join;
+    }
     Process replacement =
         cli.createProcessBuilder("controller run --id new --data-dir new --peers " + peers)
             .redirectError(directory.resolve("new.log").toFile())
             .start();
     try {
-      cli.runCommand(
-              "controller replace %s --with %s --yes --timeout 90s"
-                  .formatted(lost.getId(), newPeer))
-          .assertSuccess();
+      runReplacement.get().assertSuccess();
       assertThat(cluster.fetchStatus().controllers())
           .extracting(ControllerStatus::id)
           .containsExactlyInAnyOrder("controller-0", "controller-1", "new");

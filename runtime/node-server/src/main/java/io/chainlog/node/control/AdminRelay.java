@@ -90,7 +90,11 @@ public final class AdminRelay {
     AdminCondition condition;
     try {
       decoded = AdminJson.decodeRequest(request.json());
-      condition = AdminJson.decodeCondition(request.json()).limitDeadline(deadlineMs);
+      condition = AdminJson.decodeCondition(request.json());
+      // A replacement runs until its deadline, which must cover the new controller's copy.
+      if (!(decoded instanceof AdminRequest.ReplaceController)) {
+        condition = condition.limitDeadline(deadlineMs);
+      }
     } catch (MalformedDataException exception) {
       String message = String.valueOf(exception.getMessage());
       responder.accept(new Response.Refused(id, ErrorCode.INVALID_ARGUMENT, message, null));
