@@ -112,6 +112,7 @@ final class SecuredTarballIT {
     plain.runCommand("latest --topic parcels --log 0 --timeout 2s").assertFailure("TLS");
     operator.runCommand("topic create checkpoints --logs 2").assertSuccess();
     assertCheckpointsNeedAccessToTheirTopic(anonymous);
+    assertTopicAdminSetsRetention(anonymous, operator);
 
     startNode(3, port);
     Process stopped = servers.get(1);
@@ -140,6 +141,19 @@ final class SecuredTarballIT {
     issueCredential(anonymous, grants).runCommand(setOffset + 0).assertFailure("credential");
     assertThat(reader.runCommand("read --topic parcels --log 0 --checkpoint alerts").getLines())
         .isEqualTo(createInput(1000).lines().skip(998).toList());
+  }
+
+  private void assertTopicAdminSetsRetention(Cli anonymous, Cli operator) throws IOException {
+    Cli topicAdmin = issueCredential(anonymous, "--allow admin --topics parcels");
+    topicAdmin
+        .runCommand("topic set-retention parcels --retention-size 1TB --retention-age 10d --yes")
+        .assertSuccess();
+    topicAdmin.runCommand("topic set-retention parcels --retention-size 2TB --yes").assertSuccess();
+    topicAdmin
+        .runCommand("topic set-retention checkpoints --retention-size 0 --yes")
+        .assertFailure("credential");
+    assertThat(operator.runCommand("topic list --json").output())
+        .contains("\"retention_bytes\":2000000000000,\"retention_ms\":864000000");
   }
 
   private Cli issueCredential(Cli client, String grants) throws IOException {

@@ -214,7 +214,21 @@ public final class TopicCommand {
       throw new CommandException("give --retention-size, --retention-age or both");
     }
     connection.recordBaseRevision();
-    Topic topic = fetchTopic(connection, name);
+    Topic topic;
+    try {
+      topic = fetchTopic(connection, name);
+    } catch (ChainlogException exception) {
+      if (exception.getErrorCode() != ErrorCode.PERMISSION_DENIED) {
+        throw exception;
+      }
+      // A credential for one topic can read neither the present limits nor the status.
+      connection.sendChange(
+          createRetentionChange(name, retention, change.isPreview()),
+          CheckpointEffects.describeRetention(
+              connection, name, retention.getBytes(0), retention.getAgeMs(0)),
+          output);
+      return;
+    }
     if (topic.ageLimitSuspended() && retention.age == null) {
       throw new CommandException(
           "the age limit of topic '%s' is suspended; add --retention-age to resume, change or remove it"
@@ -232,6 +246,21 @@ public final class TopicCommand {
             retention.getBytes(topic.retentionBytes()),
             retention.getAgeMs(topic.retentionMs())),
         output);
+  }
+
+  /** Returns a request in which the controllers keep an omitted limit. */
+  private static AdminRequest createRetentionChange(
+      String name, RetentionOptions retention, boolean isPreview) {
+    if (retention.sizeBytes != null && retention.age != null) {
+      return new AdminRequest.SetRetention(
+          name, retention.getBytes(0), retention.getAgeMs(0), isPreview);
+    }
+    return new AdminRequest.ConfigureTopic(
+        name,
+        TopicConfig.createChanges(Map.of()),
+        retention.sizeBytes,
+        retention.age == null ? null : retention.getAgeMs(0),
+        isPreview);
   }
 
   @Command(name = "set-config", description = "Change settings. An omitted one stays as it is.")
