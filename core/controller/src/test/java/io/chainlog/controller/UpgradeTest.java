@@ -196,4 +196,15 @@ class UpgradeTest {
     assertThat(cluster.listTopics().getFirst().ageLimitResumeTimeMs())
         .isGreaterThan(cluster.scheduler.getWallClockMillis() + 23 * 3_600_000);
   }
+
+  @Test
+  void advisesNoResumptionBeforeFinalization() {
+    List<ModelNode> members = cluster.getMemberIds().stream().map(cluster::getNode).toList();
+    members.forEach(ModelNode::killProcess);
+    members.subList(0, 2).forEach(ModelNode::startProcess);
+    cluster.runFor(3000);
+
+    assertThat(cluster.getLog().resolution()).contains("declare-lost");
+    assertThat(cluster.getStatus().toString()).doesNotContain("log resume");
+  }
 }

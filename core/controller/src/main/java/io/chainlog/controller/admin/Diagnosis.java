@@ -1,5 +1,6 @@
 package io.chainlog.controller.admin;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.TopicDescriptor;
@@ -319,6 +320,13 @@ record Diagnosis(State state, String reason, String resolution) {
             .formatted(
                 String.join(", ", replacedIds),
                 replacedIds.size() == 1 ? replacedIds.getFirst() : "NODE");
+  }
+
+  /** Returns the resolution without the commands that {@code clusterVersion} refuses. */
+  String formatResolution(ChainView view, int clusterVersion) {
+    return clusterVersion < ClusterVersion.RELEASE_1_2
+        ? resolution.replace(formatResumeAdvice(view), "")
+        : resolution;
   }
 
   static String formatResumeAdvice(ChainView view) {

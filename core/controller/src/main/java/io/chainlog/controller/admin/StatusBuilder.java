@@ -208,7 +208,7 @@ public final class StatusBuilder {
   }
 
   /** Lists no members, because those of a stale table may have been replaced. */
-  private static LogStatus buildHaltedLog(ChainView view, Diagnosis halt) {
+  private LogStatus buildHaltedLog(ChainView view, Diagnosis halt) {
     return createLogStatus(view, halt, false, null, List.of(), List.of());
   }
 
@@ -258,7 +258,7 @@ public final class StatusBuilder {
         others);
   }
 
-  private static LogStatus createLogStatus(
+  private LogStatus createLogStatus(
       ChainView view,
       Diagnosis diagnosis,
       boolean isActive,
@@ -283,7 +283,7 @@ public final class StatusBuilder {
         members,
         others,
         diagnosis.reason(),
-        diagnosis.resolution());
+        diagnosis.formatResolution(view, clusterVersion));
   }
 
   private static LogStatus.Replica buildReplica(
