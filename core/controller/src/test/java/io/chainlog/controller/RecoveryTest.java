@@ -562,6 +562,27 @@ class RecoveryTest {
   }
 
   @Test
+  void countsNoUncommittedSuffixOfEarlierEpochAsCopy() {
+    // A draining node does not become a learner, so its replica stays in the first epoch.
+    cluster.sendAdmin(new AdminRequest.DrainNode(spare.id, false));
+    var stale = new ModelNode.Replica();
+    stale.position = tail.replicas.get(0).position;
+    stale.commitLag = stale.position.offset();
+    tail.replicas.get(0).diverged = true;
+    cluster.waitUntilChain(5000, head, middle);
+    spare.replicas.put(0, stale);
+    cluster.logBytes++;
+    cluster.runFor(3000);
+    var deletion = new AdminRequest.DeleteReplica(ModelCluster.TOPIC, 0, tail.id, true);
+
+    cluster.assertRefusal(cluster.sendAdmin(deletion), "only copy of offsets 0 to 0");
+
+    stale.commitLag = 0;
+    cluster.runFor(500);
+    assertThat(cluster.sendAdmin(deletion)).isInstanceOf(AdminResponse.Result.class);
+  }
+
+  @Test
   void deletesDivergedReplicaWhileFormerProcessOfItsNodeIsListed() {
     List.of(spare, middle).forEach(ModelNode::killProcess);
     cluster.waitUntilChain(5000, head, tail);
