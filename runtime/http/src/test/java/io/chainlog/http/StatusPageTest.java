@@ -259,6 +259,39 @@ class StatusPageTest {
     assertThat(openPage("other copies on this node")).doesNotContain("(lost", "stalled");
   }
 
+  @Test
+  void showsStartOffsetAndMarksFailuresOfDeletedTopic() throws Exception {
+    setStatus(
+        List.of(createLog(0, LogStatus.State.WHOLE, List.of(SERVING), "")),
+        List.of(
+            createRemoval(0, 2, Reconfiguration.Kind.FAILURE, "old1"),
+            createRemoval(0, 7, Reconfiguration.Kind.FAILURE, "old2"),
+            createRemoval(0, 2, Reconfiguration.Kind.FAILURE, "n3")));
+
+    openPage("Recent failures");
+
+    assertThat(findElement("failures").getText())
+        .containsSubsequence(
+            "n3", "parcels/0", "old2", "parcels (deleted)/0", "old1", "parcels (deleted)/0");
+    assertThat(browser.findElements(By.cssSelector("#logs td.number")))
+        .extracting(WebElement::getText)
+        .containsSubsequence("6,000", "0", "5");
+  }
+
+  @Test
+  void keepsRemedyWhileNextRequestIsUnanswered() throws Exception {
+    setResponse(new AdminResponse.Failure(AdminResponse.Code.UNAVAILABLE, "no majority"));
+    openPage("no majority");
+
+    responseJson = new CompletableFuture<>();
+
+    // The refresh interval is 2 s, and a request counts as late after 1.5 s.
+    await()
+        .during(Duration.ofSeconds(5))
+        .atMost(Duration.ofSeconds(9))
+        .until(() -> findElement("error").getText().contains("no majority"));
+  }
+
   private static Reconfiguration createRemoval(
       int logIndex, long epoch, Reconfiguration.Kind kind, String nodeId) {
     return new Reconfiguration(

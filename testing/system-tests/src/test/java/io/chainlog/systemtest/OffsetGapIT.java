@@ -91,6 +91,13 @@ final class OffsetGapIT {
     assertThat(cli.runCommand("read --log 0 --last 4").output().lines())
         .containsExactly("kept", "first", "second", "third");
     assertThat(new CheckpointStore(client).getStatus("alerts", LOG).join().getLag()).isEqualTo(4);
+    Clusters.createWait("the status of all entries")
+        .until(() -> findLog(LOG).commitOffset() == RESUME_OFFSET + 3);
+    assertThat(cli.runCommand("topic set-retention default --retention-age 1ms").output())
+        .contains("About 4 of its 4 entries", "about 4 unread entries")
+        .doesNotContain("(0 B)");
+    assertThat(cli.runCommand("log trim --log 0 --before " + (RESUME_OFFSET + 1)).output())
+        .contains("up to 2 unread entries");
     assertThat(cli.runCommand("topic delete default --json").output()).contains(" 4 entries");
   }
 

@@ -23,6 +23,19 @@ final class CopyLimiter {
         : (long) (pendingBytes * 1e9 / limitBytesPerSecond) - (nowNanos - startNanos);
   }
 
+  /**
+   * Returns the copy's rate in bytes a second. One fetch can use up many seconds of the limit, so a
+   * rate that is measured over one second alternates between 0 and a multiple of the limit.
+   */
+  long estimateRate(long measuredBytesPerSecond, long limitBytesPerSecond, long nowNanos) {
+    if (limitBytesPerSecond == 0) {
+      return measuredBytesPerSecond;
+    }
+    return computeWaitNanos(limitBytesPerSecond, nowNanos) > 0
+        ? limitBytesPerSecond
+        : Math.min(measuredBytesPerSecond, limitBytesPerSecond);
+  }
+
   void recordCopy(long byteCount, long limitBytesPerSecond, long nowNanos) {
     long waitNanos = computeWaitNanos(limitBytesPerSecond, nowNanos);
     // Unused time counts for up to one tick, so that the time of a fetch does not lower the rate.

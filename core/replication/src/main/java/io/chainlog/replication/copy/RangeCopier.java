@@ -222,9 +222,14 @@ public final class RangeCopier {
   }
 
   public CopyProgress createProgress() {
-    long bytesPerSecond =
-        copiedBytes.computeRatePerSecond(services.scheduler().getMonotonicNanos());
+    long nowNanos = services.scheduler().getMonotonicNanos();
     List<OffsetRange> missingRanges = log.getMissingRanges();
+    long bytesPerSecond = copiedBytes.computeRatePerSecond(nowNanos);
+    if (!missingRanges.isEmpty()) {
+      bytesPerSecond =
+          limiter.estimateRate(
+              bytesPerSecond, services.table().getCopyLimitBytesPerSecond(), nowNanos);
+    }
     long remainingBytes = estimateMissingBytes(missingRanges);
     return new CopyProgress(
         remainingBytes,

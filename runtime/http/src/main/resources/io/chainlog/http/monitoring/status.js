@@ -94,18 +94,24 @@ function createCopyProgress({ node, copy, stored_bytes, copy_time_left_ms }) {
 const isSizeUnknown = (log) =>
   log.stored_bytes === 0 && log.state === "WAITING" && log.members.every((member) => member.state === "DOWN");
 
-/** Lists the nodes that the log lost recently. `changes` are oldest first.
- * @type {(log: Json, changes: Json[]) => string[]} */
-function findFailedNodes(log, changes) {
-  const nodes = new Set();
-  let maxEpoch = log.epoch;
-  for (const change of changes.toReversed()) {
-    // Epochs only rise, so a higher one belongs to a deleted topic of the same name.
-    if (change.epoch > maxEpoch || statusTimeMs - change.time_ms >= RECENT_FAILURE_MS) break;
-    maxEpoch = change.epoch - 1;
-    if (FAILURE_KINDS.includes(change.kind)) change.removed.forEach((node) => nodes.add(node));
-  }
-  return [...nodes];
+/** Appends " (deleted)" to the topic of each change of a deleted topic, whose name may be in use again.
+ * @type {(status: Json) => Json[]} */
+function markDeletedTopics({ logs, changes, halt }) {
+  if (halt) return changes;
+  const maxEpochs = new Map(logs.map((log) => [formatLogName(log), log.epoch]));
+  return changes.toReversed().map((change) => {
+    const name = formatLogName(change);
+    // Epochs only rise, so a higher one, and all before it, belong to a deleted topic.
+    const isDeleted = change.epoch > (maxEpochs.get(name) ?? -1);
+    maxEpochs.set(name, isDeleted ? -1 : change.epoch - 1);
+    return isDeleted ? { ...change, topic: `${change.topic} (deleted)` } : change;
+  }).toReversed();
+}
+
+/** Lists the nodes that a log lost recently, newest first. @type {(changes: Json[]) => string[]} */
+function findFailedNodes(changes) {
+  const failures = changes.filter(({ kind, time_ms }) => FAILURE_KINDS.includes(kind) && statusTimeMs - time_ms < RECENT_FAILURE_MS);
+  return [...new Set(failures.toReversed().flatMap((change) => change.removed))];
 }
 
 /** @type {(log: Json, failedNodes: string[]) => HTMLElement[]} */
@@ -117,6 +123,7 @@ function createLogRows(log, failedNodes) {
     .map((node) => createElement("span", "muted", `(lost ${node})`));
   const numbers = [
     formatNumber(log.appends_per_second),
+    formatNumber(log.start_offset),
     formatNumber(log.commit_offset),
     isSizeUnknown(log) ? "unknown" : formatBytes(log.stored_bytes),
     formatNumber(log.epoch),
@@ -138,14 +145,14 @@ function createLogRows(log, failedNodes) {
   const key = `${log.state} ${formatLogName(log)}`;
   setKey(key, row);
   if (details.length === 0) return [row];
-  const cell = Object.assign(createElement("td", "", ...details), { colSpan: 6 });
+  const cell = Object.assign(createElement("td", "", ...details), { colSpan: 7 });
   return [row, setKey(`${key} detail`, createElement("tr", "detail", createElement("td", ""), cell))];
 }
 
 /** Lists the logs that need attention first. @type {(status: Json) => void} */
 function renderLogs({ logs, changes, halt }) {
   const changesByLog = Map.groupBy(changes, formatLogName);
-  const listFailedNodes = (log) => findFailedNodes(log, changesByLog.get(formatLogName(log)) ?? []);
+  const listFailedNodes = (log) => findFailedNodes(changesByLog.get(formatLogName(log)) ?? []);
   const filter = getElement("filter").value.trim();
   const getUrgency = (log) => LOG_STATES_BY_URGENCY.indexOf(log.state);
   const rows = logs
@@ -156,7 +163,7 @@ function renderLogs({ logs, changes, halt }) {
     .flatMap((log) => createLogRows(log, listFailedNodes(log)));
   const noLogMessage = halt ? "The topics are unknown until the halt ends." : "The cluster has no topic yet.";
   const message = logs.length === 0 ? noLogMessage : "No log matches the filter.";
-  const emptyCell = Object.assign(createElement("td", "muted", message), { colSpan: 7 });
+  const emptyCell = Object.assign(createElement("td", "muted", message), { colSpan: 8 });
   renderChildren("logs", ...(rows.length > 0 ? rows : [createElement("tr", "", emptyCell)]));
 }
 
@@ -294,7 +301,10 @@ function renderFailure(...messages) {
 /** @type {() => Promise<void>} */
 async function refreshStatus() {
   // The request continues, because a node needs 10 s to report that no controller answers.
-  const staleTimer = setTimeout(renderFailure, STALE_DELAY_MS, `Waiting for ${location.host} or the controllers to answer.`);
+  const staleTimer = setTimeout(() => {
+    // The cause and the remedy of a known failure stay until the next response.
+    if (!getElement("content").classList.contains("stale")) renderFailure(`Waiting for ${location.host} or the controllers to answer.`);
+  }, STALE_DELAY_MS);
   let response;
   let body;
   try {
@@ -315,6 +325,7 @@ async function refreshStatus() {
     return renderFailure(body.message, "Appends stop while no majority of the controllers runs. Start those that are down.");
   }
   if (!response.ok) return renderFailure(body.message);
+  body.changes = markDeletedTopics(body);
   latestStatus = body;
   statusTimeMs = Date.parse(response.headers.get("Date") ?? "");
   renderStatus(body);

@@ -7,6 +7,7 @@ import io.chainlog.cli.support.TextTable;
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
 import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.LogStatus;
@@ -92,7 +93,8 @@ final class CheckpointEffects {
 
       if (log.topic().equals(topic) && log.commitOffset() > log.startOffset()) {
         var name = new LogName(topic, log.log());
-        long storedCount = log.commitOffset() - log.startOffset();
+        LogRange range = awaitResult(client.getOffsetRange(name));
+        long storedCount = countEntries(range, log.startOffset(), log.commitOffset());
         long sizeOffset =
             retentionBytes == 0 ? 0 : awaitResult(client.findOffsetBySize(name, retentionBytes));
         long ageOffset = retentionMs == 0 ? 0 : findAgeOffset(client, name, retentionMs);
@@ -100,9 +102,10 @@ final class CheckpointEffects {
         long offset = Math.min(trimOffset, log.commitOffset());
         trimOffsets.put(name, trimOffset);
         entryCount += storedCount;
-        deletedCount += offset - log.startOffset();
+        long trimmedCount = countEntries(range, log.startOffset(), offset);
+        deletedCount += trimmedCount;
         deletedBytes +=
-            Math.round((double) log.storedBytes() * (offset - log.startOffset()) / storedCount);
+            Math.round((double) log.storedBytes() * trimmedCount / Math.max(1, storedCount));
       }
     }
     var effects = new ArrayList<String>();
@@ -113,6 +116,12 @@ final class CheckpointEffects {
         describeDeletion(
             client, trimOffsets::containsKey, log -> trimOffsets.getOrDefault(log, 0L), "about"));
     return effects;
+  }
+
+  /** Counts the entries between the offsets that the log still has. */
+  private static long countEntries(LogRange range, long fromOffset, long toOffset) {
+    long startOffset = Math.max(fromOffset, range.startOffset());
+    return range.countEntries(startOffset, Math.max(startOffset, toOffset));
   }
 
   private static long findAgeOffset(ChainlogClient client, LogName log, long retentionMs) {
@@ -126,6 +135,15 @@ final class CheckpointEffects {
     }
   }
 
+  /** The readers must be named even if the log is unavailable, so its gaps then count. */
+  private static LogRange fetchRange(ChainlogClient client, LogName log, long trimOffset) {
+    try {
+      return awaitResult(client.getOffsetRange(log));
+    } catch (ChainlogException _) {
+      return new LogRange(0, trimOffset);
+    }
+  }
+
   private static List<String> describeDeletion(
       ChainlogClient client,
       Predicate<LogName> isAffected,
@@ -133,6 +151,7 @@ final class CheckpointEffects {
       String qualifier) {
     var effects = new ArrayList<String>();
     var trimOffsets = new HashMap<LogName, Long>();
+    var ranges = new HashMap<LogName, LogRange>();
     try {
       awaitResult(
               new CheckpointStore(client)
@@ -147,7 +166,13 @@ final class CheckpointEffects {
                   return;
                 }
                 long offset = record.get().position().offset();
-                long lostCount = trimOffsets.computeIfAbsent(id.log(), findTrimOffset) - offset;
+                long trimOffset = trimOffsets.computeIfAbsent(id.log(), findTrimOffset);
+                if (trimOffset <= offset) {
+                  return;
+                }
+                LogRange range =
+                    ranges.computeIfAbsent(id.log(), log -> fetchRange(client, log, trimOffset));
+                long lostCount = countEntries(range, offset, trimOffset);
                 if (lostCount > 0) {
                   effects.add(
                       "Reader %s, whose checkpoint is at offset %d of log %s, loses %s %d unread entries."

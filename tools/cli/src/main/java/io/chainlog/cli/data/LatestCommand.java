@@ -13,7 +13,7 @@ import picocli.CommandLine.Mixin;
 
 /** {@code chainlog latest}. */
 @Command(
-    description = "Print a log's next offset, the number of entries ever committed.",
+    description = "Print a log's next offset. It is no entry count, because offsets can have gaps.",
     sortOptions = false)
 public final class LatestCommand implements Runnable {
   record Offsets(String topic, int log, long offset, long startOffset) {}
