@@ -248,6 +248,13 @@ final class LogCompactorTest {
   }
 
   @Test
+  void abandonsTheFirstSnapshotOfALogThatDoesNotStartAtZero() {
+    cluster.snapshots.startOffset = 5000;
+    cluster.snapshots.endOffset = 5000;
+    abandonsUntrimmedSnapshotThatEndsInALostEnd(/* hasPreviousSnapshot= */ false);
+  }
+
+  @Test
   void abandonsUntrimmedSnapshotWithAnEntryOfALostRange() {
     changeSetting("max.compaction.lag.ms", "0");
     appendKeys(3);

@@ -32,7 +32,7 @@ public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifes
     return fetchState(source, compactedLog)
         .thenCompose(
             state ->
-                state.awaitsTrim(compactedOffset)
+                state.isAheadOf(compactedOffset)
                     ? source
                         .getOffsetRange(compactedLog)
                         .thenCompose(logRange -> state.selectValidState(source, logRange))
@@ -50,15 +50,12 @@ public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifes
                 && range.gaps().stream().noneMatch(this::overlapsSnapshot)));
   }
 
-  /** An adoption can lower {@code compactedOffset} after the previous snapshot has been trimmed. */
-  private boolean awaitsTrim(long compactedOffset) {
-    return manifest.endOffset() > compactedOffset
-        && (range.startOffset() < manifest.firstPageOffset() || range.startOffset() == 0)
-        && coversOffset(compactedOffset);
+  private boolean isAheadOf(long compactedOffset) {
+    return manifest.endOffset() > compactedOffset && coversOffset(compactedOffset);
   }
 
   private CompletableFuture<SnapshotLog> selectValidState(LogSource source, LogRange logRange) {
-    if (!awaitsTrim(logRange.getCompactedOffset())) {
+    if (!isAheadOf(logRange.getCompactedOffset())) {
       return CompletableFuture.completedFuture(this);
     }
     var search = new SnapshotSearch(source, this);
@@ -74,13 +71,28 @@ public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifes
                         : search.hasEntry(gap.fromOffset(), gap.toOffset()));
       }
     }
-    return usesLostEntry.thenCompose(
-        isOutdated ->
-            isOutdated
-                ? findManifest(source, name, range, manifest.firstPageOffset() - 1)
-                    .thenApply(previous -> new SnapshotLog(name, range, previous))
-                    .thenCompose(previous -> previous.selectValidState(source, logRange))
-                : CompletableFuture.completedFuture(this));
+    return usesLostEntry
+        .thenCompose(
+            isUsed -> isUsed ? awaitsTrim(source) : CompletableFuture.completedFuture(false))
+        .thenCompose(
+            isOutdated ->
+                isOutdated
+                    ? findManifest(source, name, range, manifest.firstPageOffset() - 1)
+                        .thenApply(previous -> new SnapshotLog(name, range, previous))
+                        .thenCompose(previous -> previous.selectValidState(source, logRange))
+                    : CompletableFuture.completedFuture(this));
+  }
+
+  /**
+   * Returns false if the previous snapshot has been trimmed. An adoption can lower the log's
+   * compacted offset after that. The first page has the previous manifest, or else is the last one.
+   */
+  private CompletableFuture<Boolean> awaitsTrim(LogSource source) {
+    return range.startOffset() < manifest.firstPageOffset()
+            || manifest.firstPageOffset() == manifest.endPageOffset()
+        ? CompletableFuture.completedFuture(true)
+        : findManifest(source, name, range, manifest.firstPageOffset())
+            .thenApply(SnapshotManifest.NONE::equals);
   }
 
   private boolean overlapsSnapshot(LogGap gap) {
