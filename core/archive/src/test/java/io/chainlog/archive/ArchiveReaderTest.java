@@ -2,8 +2,10 @@ package io.chainlog.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.archive.format.ObjectName;
+import io.chainlog.archive.read.ScanRange;
 import io.chainlog.archive.serve.ArchiveExecutor;
 import io.chainlog.archive.serve.ArchiveReader;
 import io.chainlog.archive.store.MemoryObjectStore;
@@ -238,6 +240,21 @@ class ArchiveReaderTest extends ArchiveFixture implements ArchiveExecutor {
                 this.<List<LogPosition>>awaitResult(
                     callback -> reader.listEpochs(REFERENCE, getRange(), callback))))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void searchesRecentObjectsWhileOldOnesAreOffline() {
+    for (int index = 0; index < 8; index++) {
+      log.appendBatches(1);
+      log.uploadAll(store);
+    }
+    listNames(1).subList(0, 5).forEach(name -> store.setOffline(name.formatKey()));
+
+    assertThat(getValue(findRequest("client-0", 18))).isEqualTo(18);
+    assertThat(findTimestamp(log.batches.get(7).getTimestampMs(), false)).isEqualTo(21);
+    assertThat(findRequest("client-0", 3)).asString().contains("isCorrupt=false", "offline");
+    assertThatThrownBy(() -> scanLog(new ScanRange(ScanRange.OLDEST, 1, Long.MAX_VALUE, null)))
+        .hasMessageContaining("offline");
   }
 
   private OffsetRange getRange() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.archive.format.ExpiryMarkers;
 import io.chainlog.archive.format.IdSummary;
+import io.chainlog.archive.format.LogIdMarkers;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.format.StoredTopic;
 import io.chainlog.archive.read.ArchiveEnds;
@@ -17,6 +18,7 @@ import io.chainlog.archive.read.RestorePlanner;
 import io.chainlog.archive.read.RestoreSource;
 import io.chainlog.archive.read.ScanRange;
 import io.chainlog.archive.read.SnapshotRestorePlanner;
+import io.chainlog.archive.store.MemoryObjectStore;
 import io.chainlog.archive.upload.LogExpiry;
 import io.chainlog.archive.upload.UploadJob;
 import io.chainlog.cluster.ArchiveSettings;
@@ -220,6 +222,87 @@ class ArchiveRestoreTest extends ArchiveFixture {
       hashes.add(ArchiveGrowth.hashEnds(store, topic));
       assertThat(hashes).hasSize(count);
     }
+  }
+
+  @Test
+  void findsTheSummaryOfAnExpiryInAHistoryWithoutObjects() {
+    for (int index = 0; index < 2; index++) {
+      log.appendBatches(3);
+      log.uploadAll(store);
+    }
+    store.deleteObjects(store.listKeys(IdSummary.formatDirectory(ModelLog.LOCATION, 1), "", 10));
+    log.trimOffset = 17;
+    log.historyId = 2;
+    log.uploadAll(store);
+    assertThat(expireEntries(Long.MAX_VALUE)).isEqualTo(9);
+    log.historyId = 3;
+    log.uploadAll(store);
+
+    assertAllIds();
+    assertThat(listProblems()).isEmpty();
+  }
+
+  @Test
+  void selectsTheFormerArchiveUntilTheNewOneHasItsBacklog() {
+    log.appendBatches(3);
+    ModelLog moved = log.copyLog(2);
+    var newStore = new MemoryObjectStore();
+    moved.uploadAll(newStore);
+    log.appendBatches(3);
+    log.uploadAll(store);
+    var former = new RestoreSource(store, log.createJob().topic());
+    var latest = new RestoreSource(newStore, former.topic());
+    assertThat(latest.selectLonger(former)).isSameAs(former);
+
+    moved.appendGap(1000);
+    moved.uploadAll(newStore);
+    assertThat(latest.selectLonger(former)).isSameAs(latest);
+  }
+
+  @Test
+  void keepsTheLastEntryBeforeTheTimeOfAnExpiry() {
+    for (int index = 0; index < 3; index++) {
+      log.appendBatches(1);
+      log.uploadAll(store);
+    }
+    log.trimOffset = 8;
+    long beforeMs = log.batches.getLast().getTimestampMs() - 5;
+
+    assertThat(expireEntries(beforeMs)).isEqualTo(3);
+    assertThat(RestorePlanner.planLog(openLog(), beforeMs + 1).end().offset()).isEqualTo(6);
+  }
+
+  @Test
+  void selectsAHistoryWhoseLastObjectIsDamaged() {
+    log.appendBatches(2);
+    log.uploadAll(store);
+    ModelLog repaired = log.copyLog(2);
+    log.appendBatches(1);
+    repaired.appendBatches(1);
+    repaired.uploadAll(store);
+    log.uploadAll(store);
+    replaceObject(listNames(2).getLast().formatKey(), bytes -> Arrays.copyOf(bytes, 10));
+
+    assertThat(openLog().getHistory().historyId()).isEqualTo(2);
+  }
+
+  @Test
+  void storesTheHighestLogIdWithTheCheckpoints() {
+    log.topicName = TopicNames.CHECKPOINTS;
+    for (int logId : List.of(3, 16_387, 5)) {
+      log.highestLogId = logId;
+      log.uploadAll(store);
+    }
+
+    assertThat(LogIdMarkers.readHighestLogId(store)).isEqualTo(16_387);
+  }
+
+  private long expireEntries(long beforeMs) {
+    UploadJob job = log.createJob();
+    LogExpiry expiry = LogExpiry.planExpiry(store, job.topic(), job.log(), beforeMs);
+    expiry.keepRequestIds();
+    expiry.deleteObjects();
+    return expiry.getOffset();
   }
 
   private void storeSettings(long topicId, long changeTimeMs, long retentionMs, long timeMs) {

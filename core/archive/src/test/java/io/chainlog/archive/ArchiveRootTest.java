@@ -12,6 +12,7 @@ import io.chainlog.archive.store.ObjectStoreException;
 import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.EpochHistory;
+import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.admin.ArchivedLogStatus;
 import io.chainlog.cluster.archive.EndQuery;
 import java.util.List;
@@ -81,6 +82,20 @@ class ArchiveRootTest extends ArchiveFixture {
     assertThatThrownBy(() -> findEnd(store))
         .isInstanceOf(ObjectStoreException.class)
         .hasMessageContaining(key);
+  }
+
+  @Test
+  void findsTheEndOfAHistoryThatStartsAfterAnEarlierOne() {
+    log.appendBatches(5);
+    log.historyId = 2;
+    log.trimOffset = log.archiveStartOffset = log.archivedOffset = 39;
+    log.appendBatches(5);
+    log.uploadAll(store);
+    var epochs = EpochHistory.createHistory(List.of(new LogPosition(1, 0), new LogPosition(2, 45)));
+
+    var query = new EndQuery(new ArchiveSearch(5, List.of(), 0), 5, 39, epochs, 48, 48, 48);
+    assertThat(ArchiveEnds.findContinuation(store, ModelLog.LOCATION, 0, query).position())
+        .isEqualTo(new LogPosition(2, 60));
   }
 
   private static ArchiveEnd findEnd(ObjectStore root) {

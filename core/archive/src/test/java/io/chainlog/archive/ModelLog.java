@@ -47,6 +47,7 @@ final class ModelLog implements ClusterConnection {
   final List<RecordBatch> batches = new ArrayList<>();
   String topicName = LOCATION.topic();
   long clusterId = 1;
+  int highestLogId;
   boolean isActive = true;
   long historyId = 1;
   long trimOffset;
@@ -132,6 +133,7 @@ final class ModelLog implements ClusterConnection {
     boolean isConfirmed = reportedHistoryId == historyId;
     return new UploadJob(
         clusterId,
+        highestLogId,
         topic,
         timeMs++,
         new ArchivedLogStatus(

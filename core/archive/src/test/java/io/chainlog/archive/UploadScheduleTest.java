@@ -135,6 +135,6 @@ class UploadScheduleTest {
             .withArchive(new ArchiveSettings(url, 1, 0, List.of(0L), List.of(), false));
     var log =
         new ArchivedLogStatus(0, historyId, 0, archivedOffset, 100, "", true, 5000, "", List.of());
-    return new UploadJob(1, topic, 0, log, isActive, null);
+    return new UploadJob(1, 0, topic, 0, log, isActive, null);
   }
 }

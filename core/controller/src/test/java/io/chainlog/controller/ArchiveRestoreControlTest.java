@@ -35,6 +35,15 @@ class ArchiveRestoreControlTest {
   }
 
   @Test
+  void givesNoTopicALogIdOfRestoredCheckpoints() {
+    applyRequest(
+        new AdminRequest.RestoreArchive(List.of(createTopic("parcels", 4, 2)), false, 20_000));
+    applyRequest(new AdminRequest.CreateTopic("unarchived", 1, 3, 2, 0, 0));
+
+    assertThat(findTopic("unarchived").logIds().getFirst()).isGreaterThan(20_000);
+  }
+
+  @Test
   void givesNoTopicTheRestoredUrlBeforeTheResumption() {
     applyRequest(createRestore(createTopic("parcels", 0, 1)));
     applyRequest(new AdminRequest.CreateTopic(TopicNames.CHECKPOINTS, 2, 3, 2, 0, 0));
@@ -127,7 +136,7 @@ class ArchiveRestoreControlTest {
   }
 
   private static AdminRequest createRestore(RestoredTopic... topics) {
-    return new AdminRequest.RestoreArchive(List.of(topics), false);
+    return new AdminRequest.RestoreArchive(List.of(topics), false, 0);
   }
 
   private TopicDescriptor findTopic(String name) {

@@ -20,6 +20,7 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
@@ -235,6 +236,8 @@ final class S3ObjectStore implements ObjectStore {
                     refusal.awsErrorDetails().errorCode())
             : cause.getMessage();
     return new ObjectStoreException(
-        "cannot %s %s: %s".formatted(operation, formatUrl(key), reason), cause);
+        "cannot %s %s: %s".formatted(operation, formatUrl(key), reason),
+        cause,
+        cause instanceof InvalidObjectStateException);
   }
 }

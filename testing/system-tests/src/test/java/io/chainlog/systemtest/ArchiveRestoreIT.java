@@ -115,6 +115,10 @@ final class ArchiveRestoreIT {
       appendAndCompact(client, 100, 20);
       waitUntilArchived(cluster);
       entries = cli.runCommand(readCommand).parseJsonLines();
+      assertThat(cli.runCommand("read --topic tariffs --key depot-30 --archive " + url).getLines())
+          .containsExactly("tariffs-70,100");
+      assertThat(cli.runCommand("topic set-retention tariffs --retention-age 1d").output())
+          .doesNotContain("lose nothing");
       killProcesses();
     }
     try (LocalCluster cluster = startSingleNode("restored");

@@ -51,7 +51,8 @@ public final class ArchiveEnds {
   /**
    * Returns the archived end that the replica of {@code query} lacks, or {@link ArchiveEnd#NONE}.
    * Among the histories that agree with the replica, a later one counts only if it has all entries
-   * of the earlier choice, which that of a copy of the cluster has not.
+   * of the earlier choice, which that of a copy of the cluster has not. A choice that adds nothing
+   * to the replica excludes none, because a later history can start after its end.
    *
    * @param historyId the only history to consider, or 0
    */
@@ -63,7 +64,9 @@ public final class ArchiveEnds {
     for (ArchivedLog log : listHistories(store, location, historyId, failures)) {
       try {
         if (agreesWithReplica(log, query)
-            && (selected == null || HistorySelector.containsLastEntry(log, selected))) {
+            && (end == null
+                || !isAfterReplica(end.position(), query)
+                || HistorySelector.containsLastEntry(log, requireNonNull(selected)))) {
           end = findIntactEnd(log, query.search().hiddenRanges());
           selected = log;
         }

@@ -12,6 +12,7 @@ import io.chainlog.archive.format.ObjectName;
 import io.chainlog.archive.format.StoredHistory;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.archive.store.ObjectStoreException;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import java.util.ArrayList;
@@ -204,17 +205,35 @@ public final class ArchivedLog {
   public long findFirstOffset(Predicate<EntryBlock> isOlder, ObjectName last) {
     long lowOffset = getStartOffset();
     long highOffset = last.firstOffset();
+    // Offline objects are the oldest. The result is certain once a later block is older too.
+    ObjectStoreException offlineFailure = null;
     while (lowOffset < highOffset) {
       long offset = lowOffset + (highOffset - lowOffset) / 2;
-      ObjectFooter footer = getObject(offset).getFooter();
+      ObjectFooter footer;
+      try {
+        footer = getObject(offset).getFooter();
+      } catch (ObjectStoreException e) {
+        if (!e.isOffline()) {
+          throw e;
+        }
+        offlineFailure = e;
+        lowOffset = offset + 1;
+        continue;
+      }
       long olderEndOffset =
           footer.blocks().stream()
               .filter(isOlder)
               .mapToLong(EntryBlock::endOffset)
               .max()
               .orElse(footer.getFirstOffset());
-      lowOffset = olderEndOffset > footer.getFirstOffset() ? olderEndOffset : lowOffset;
+      if (olderEndOffset > footer.getFirstOffset()) {
+        lowOffset = olderEndOffset;
+        offlineFailure = null;
+      }
       highOffset = olderEndOffset < footer.getEndOffset() ? olderEndOffset : highOffset;
+    }
+    if (offlineFailure != null) {
+      throw offlineFailure;
     }
     return skipGapsBackwards(highOffset);
   }

@@ -12,7 +12,9 @@ import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.archive.ArchivedIds;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,8 +38,16 @@ public final class ArchivedRequestIds {
     this.log = log;
   }
 
-  /** See {@link ArchiveSource#readRequestIds}. */
+  /**
+   * See {@link ArchiveSource#readRequestIds}. The result's range is empty if the history starts at
+   * or above the end of {@code range}.
+   */
   public static ArchivedIds readIds(ArchivedLog log, OffsetRange range, boolean exact) {
+    long startOffset = log.getHistory().startOffset();
+    if (range.toOffset() <= startOffset) {
+      return new ArchivedRequestIds(log)
+          .createResult(new OffsetRange(range.toOffset(), range.toOffset()));
+    }
     IdSummary summary = findSummary(log, range.toOffset());
     if (range.toOffset() < log.getStartOffset()
         && (summary == null || summary.getEndOffset() < range.toOffset())) {
@@ -48,17 +58,67 @@ public final class ArchivedRequestIds {
       }
     }
     if (summary == null || summary.getEndOffset() < range.toOffset()) {
-      long fromOffset = Math.max(range.fromOffset(), summary == null ? 0 : summary.getEndOffset());
+      long fromOffset =
+          Math.max(range.fromOffset(), summary == null ? startOffset : summary.getEndOffset());
       return new ArchivedRequestIds(log).readObjects(new OffsetRange(fromOffset, range.toOffset()));
     }
     return exact || summary.highest() == null ? summary.exact() : summary.highest();
   }
 
   /**
-   * Returns the last intact summary that ends at or below {@code maxOffset}. That of an ancestor
-   * counts only where both histories have the same entries.
+   * Returns the last intact summary that ends at or below {@code maxOffset}. That of another
+   * history counts only where both histories have the same entries.
    */
   public static @Nullable IdSummary findSummary(ArchivedLog log, long maxOffset) {
+    IdSummary summary = findInheritedSummary(log, maxOffset);
+    long endOffset = summary == null ? log.getHistory().startOffset() : summary.getEndOffset();
+    if (endOffset >= Math.min(maxOffset, log.getStartOffset())) {
+      return summary;
+    }
+    // An expiry writes in the history of its time, which is no ancestor if it had no own object.
+    for (long historyId : log.getLocation().listHistoryIds(log.getStore())) {
+      try {
+        ArchivedLog other = ArchivedLog.openHistory(log.getStore(), log.getLocation(), historyId);
+        long commonOffset =
+            Math.min(
+                findCommonEnd(log, other),
+                findFirstDifference(log.getHistory(), other.getHistory()));
+        IdSummary shared = findOwnSummary(other, Math.min(maxOffset, commonOffset));
+        if (shared != null && shared.getEndOffset() > endOffset) {
+          summary = shared;
+          endOffset = shared.getEndOffset();
+        }
+      } catch (ArchiveIntegrityException _) {
+        // An archiver was killed before it had stored that history.
+      }
+    }
+    return summary;
+  }
+
+  /** Returns the offset below which two histories have the same objects. */
+  private static long findCommonEnd(ArchivedLog first, ArchivedLog second) {
+    Map<Long, Long> secondEnds = listInheritedEnds(second);
+    return listInheritedEnds(first).entrySet().stream()
+        .mapToLong(end -> Math.min(end.getValue(), secondEnds.getOrDefault(end.getKey(), 0L)))
+        .reduce(0, Math::max);
+  }
+
+  /**
+   * Returns by history id, for {@code log} and each ancestor, up to where {@code log} equals it.
+   */
+  private static Map<Long, Long> listInheritedEnds(ArchivedLog log) {
+    var endOffsets = new HashMap<Long, Long>();
+    long offset = Long.MAX_VALUE;
+    for (ArchivedLog owner = log; ; owner = owner.getParent()) {
+      endOffsets.put(owner.getHistory().historyId(), offset);
+      if (!owner.hasParent()) {
+        return endOffsets;
+      }
+      offset = Math.min(offset, owner.getHistory().forkOffset());
+    }
+  }
+
+  private static @Nullable IdSummary findInheritedSummary(ArchivedLog log, long maxOffset) {
     long offset = maxOffset;
     for (ArchivedLog owner = log; ; owner = owner.getParent()) {
       offset = Math.min(offset, findFirstDifference(log.getHistory(), owner.getHistory()));

@@ -8,6 +8,7 @@ import io.chainlog.archive.format.StoredHistory;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.cluster.ArchiveEnd;
+import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.protocol.TopicNames;
 import java.time.Instant;
 import java.util.Comparator;
@@ -34,7 +35,7 @@ public final class HistorySelector {
     List<ArchivedLog> histories = listHistories(store, location, chosenIds);
     ArchivedLog newest = histories.getLast();
     for (ArchivedLog other : histories.subList(0, histories.size() - 1)) {
-      if (!containsLastEntry(newest, other)) {
+      if (!continuesHistory(newest, other)) {
         throw new IllegalArgumentException(
             "log %s has conflicting histories, after a restore or from a copy of the cluster: %s and %s; select one with --history"
                 .formatted(location, formatHistory(other), formatHistory(newest)));
@@ -96,6 +97,28 @@ public final class HistorySelector {
     }
   }
 
+  /** A reader gets no entry of a damaged last object, so only those before it must agree. */
+  private static boolean continuesHistory(ArchivedLog log, ArchivedLog other) {
+    try {
+      return containsLastEntry(log, other);
+    } catch (ArchiveIntegrityException e) {
+      ArchiveEnd end = ArchiveEnds.findIntactEnd(log, List.of());
+      if (end == null) {
+        throw e;
+      }
+      ArchiveEnd otherEnd =
+          ArchiveEnds.findIntactEnd(
+              other, OffsetRanges.createRanges(end.position().offset(), Long.MAX_VALUE));
+      return otherEnd != null && hasEqualEntry(log, other, otherEnd.position().offset() - 1);
+    }
+  }
+
+  private static boolean hasEqualEntry(ArchivedLog log, ArchivedLog other, long offset) {
+    return offset >= log.getStartOffset()
+        && log.getObject(offset).readFingerprint(offset)
+            == other.getObject(offset).readFingerprint(offset);
+  }
+
   static boolean containsLastEntry(ArchivedLog log, ArchivedLog other) {
     ObjectName name = other.findOwnName(Long.MAX_VALUE);
     if (name == null || log.forksFrom(name.historyId(), name.firstOffset())) {
@@ -119,9 +142,7 @@ public final class HistorySelector {
       ArchiveEnd end = ArchiveEnds.findEnd(other, List.of());
       long entryOffset = end == null ? -1 : end.position().offset() - 1;
       return entryOffset < log.getStartOffset()
-          || (entryOffset < last.getEnd().offset()
-              && log.getObject(entryOffset).readFingerprint(entryOffset)
-                  == other.getObject(entryOffset).readFingerprint(entryOffset));
+          || (entryOffset < last.getEnd().offset() && hasEqualEntry(log, other, entryOffset));
     }
     return offset < last.getEnd().offset()
         && log.getObject(offset).readFingerprint(offset) == footer.lastFingerprint();

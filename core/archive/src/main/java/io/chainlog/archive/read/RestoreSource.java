@@ -1,12 +1,20 @@
 package io.chainlog.archive.read;
 
+import io.chainlog.archive.format.ChainEnd;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.format.StoredTopic;
 import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.protocol.TopicNames;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One of the topics that have had a name, in one archive.
@@ -34,6 +42,55 @@ public record RestoreSource(ObjectStore store, TopicDescriptor topic) {
         .orElse(sources.getLast());
   }
 
+  /** Returns the snapshots of this compacted topic. One {@code set-archive} changes both. */
+  public Optional<RestoreSource> findSnapshots() {
+    return listSources(List.of(store), TopicNames.formatSnapshotTopic(topic.name())).stream()
+        .filter(source -> source.topic.archive().timeMs() == topic.archive().timeMs())
+        .filter(source -> source.topic.logIds().size() == topic.logIds().size())
+        .findFirst();
+  }
+
+  /**
+   * Returns this source, or {@code earlier} if the topic has moved from there and its backlog has
+   * not been uploaded.
+   *
+   * @throws IllegalArgumentException if each has entries that the other lacks
+   */
+  public RestoreSource selectLonger(RestoreSource earlier) {
+    ArchivedLog longer = null;
+    ArchivedLog shorter = null;
+    for (int index = 0; index < topic.logIds().size(); index++) {
+      ArchivedLog log = findNewestHistory(index);
+      ArchivedLog earlierLog = earlier.findNewestHistory(index);
+      if (log != null && findEntryEnd(log) > earlier.findEndOffset(index)) {
+        longer = log;
+      } else if (earlierLog != null
+          && findEntryEnd(earlierLog) > findEndOffset(index)
+          && (log == null || HistorySelector.containsLastEntry(earlierLog, log))) {
+        shorter = earlierLog;
+      }
+    }
+    if (longer != null && shorter != null) {
+      throw new IllegalArgumentException(
+          "%s has more of log %s, and %s has more of log %s; select the first with --history %d, or the second with --history %d"
+              .formatted(
+                  earlier.store.getUrl(),
+                  shorter.getLocation(),
+                  store.getUrl(),
+                  longer.getLocation(),
+                  shorter.getHistory().historyId(),
+                  longer.getHistory().historyId()));
+    }
+    return shorter == null ? this : earlier;
+  }
+
+  public boolean hasAnyHistory(Set<Long> historyIds) {
+    return !historyIds.isEmpty()
+        && IntStream.range(0, topic.logIds().size())
+            .anyMatch(
+                index -> !Collections.disjoint(historyIds, locateLog(index).listHistoryIds(store)));
+  }
+
   /** A later setting, such as a mistaken retention, may be the reason for the restore. */
   public TopicDescriptor readSettings(long untilMs) {
     return untilMs == Long.MAX_VALUE
@@ -49,11 +106,28 @@ public record RestoreSource(ObjectStore store, TopicDescriptor topic) {
   private boolean isOlderThan(long timeMs) {
     return readVersion(0).archive().timeMs() < timeMs
         || IntStream.range(0, topic.logIds().size())
-            .mapToObj(this::locateLog)
-            .filter(location -> HistorySelector.hasHistory(store, location))
-            .map(location -> HistorySelector.selectNewestHistory(store, location))
+            .mapToObj(this::findNewestHistory)
+            .filter(Objects::nonNull)
             .map(log -> RestorePlanner.findFirstEntry(log, 0))
             .anyMatch(entry -> entry != null && entry.getTimestampMs() < timeMs);
+  }
+
+  private @Nullable ArchivedLog findNewestHistory(int logIndex) {
+    return HistorySelector.hasHistory(store, locateLog(logIndex))
+        ? HistorySelector.selectNewestHistory(store, locateLog(logIndex))
+        : null;
+  }
+
+  /** Includes a last gap, whose offsets another archive may have from before their loss. */
+  private long findEndOffset(int logIndex) {
+    return ArchiveGrowth.listEnds(store, locateLog(logIndex)).stream()
+        .mapToLong(ChainEnd::offset)
+        .reduce(0, Math::max);
+  }
+
+  private static long findEntryEnd(ArchivedLog log) {
+    ArchiveEnd end = ArchiveEnds.findIntactEnd(log, List.of());
+    return end == null ? 0 : end.position().offset();
   }
 
   private TopicDescriptor readVersion(long timeMs) {

@@ -98,7 +98,7 @@ public final class SnapshotRestorePlanner {
 
   private IllegalArgumentException createRefusal(long trimOffset) {
     return new IllegalArgumentException(
-        "the archive has no snapshot of the time of the restore with the keys of log %s below offset=%d"
+        "the archive has no snapshot that precedes the selected entries and has the keys of log %s below offset=%d"
             .formatted(compactedLog.getLocation(), trimOffset));
   }
 }

@@ -6,6 +6,7 @@ import io.chainlog.archive.format.RequestRow;
 import io.chainlog.archive.read.ArchivedLog;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
+import io.chainlog.archive.store.ObjectStoreException;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.archive.ArchiveReference;
@@ -191,8 +192,11 @@ final class RequestSearch {
         if (name == null) {
           return -1;
         }
-        ArchiveObject object =
-            match != null ? match : ArchiveObject.openObject(log.getStore(), name);
+        ArchiveObject object = match != null ? match : findOnlineObject(log, name);
+        if (object == null) {
+          lowOffset = offset + 1;
+          continue;
+        }
         // The range may end after the archive.
         if (match == null && object.getEnd().offset() <= offset) {
           highOffset = Math.max(lowOffset, object.getEnd().offset());
@@ -219,6 +223,18 @@ final class RequestSearch {
       return -1;
     } catch (ArchiveIntegrityException _) {
       return -1;
+    }
+  }
+
+  /** Offline objects are the oldest, and must not block the search among the later ones. */
+  private static @Nullable ArchiveObject findOnlineObject(ArchivedLog log, ObjectName name) {
+    try {
+      return ArchiveObject.openObject(log.getStore(), name);
+    } catch (ObjectStoreException e) {
+      if (e.isOffline()) {
+        return null;
+      }
+      throw e;
     }
   }
 

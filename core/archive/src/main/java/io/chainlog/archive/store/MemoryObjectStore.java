@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** An object store in memory, for tests and the simulator. */
 public final class MemoryObjectStore implements ObjectStore {
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private final Set<String> offlineKeys = new HashSet<>();
   private long readByteCount;
 
   @Override
@@ -31,6 +34,8 @@ public final class MemoryObjectStore implements ObjectStore {
     byte[] content = objects.get(key);
     if (content == null) {
       return null;
+    } else if (offlineKeys.contains(key)) {
+      throw new ObjectStoreException("object %s is offline".formatted(key), null, true);
     }
     int fromIndex = Math.clamp(position, 0, content.length);
     int toIndex = Math.clamp(position + byteCount, 0, content.length);
@@ -67,6 +72,11 @@ public final class MemoryObjectStore implements ObjectStore {
   @Override
   public synchronized void deleteObjects(List<String> keys) {
     keys.forEach(objects::remove);
+  }
+
+  /** Makes reads of an object fail, as in Glacier. */
+  public synchronized void setOffline(String key) {
+    offlineKeys.add(key);
   }
 
   /** Removes an object, and returns its content. */

@@ -6,7 +6,19 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectStoreException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
+  private final boolean isOffline;
+
   public ObjectStoreException(String message, @Nullable Throwable cause) {
+    this(message, cause, false);
+  }
+
+  public ObjectStoreException(String message, @Nullable Throwable cause, boolean isOffline) {
     super(message, cause);
+    this.isOffline = isOffline;
+  }
+
+  /** Returns whether the store works, but has moved the object to a class that no read reaches. */
+  public boolean isOffline() {
+    return isOffline;
   }
 }

@@ -1,5 +1,6 @@
 package io.chainlog.archive.upload;
 
+import io.chainlog.archive.format.EntryBlock;
 import io.chainlog.archive.format.ExpiryMarkers;
 import io.chainlog.archive.format.IdSummary;
 import io.chainlog.archive.format.LogLocation;
@@ -8,6 +9,7 @@ import io.chainlog.archive.format.OffsetKeys;
 import io.chainlog.archive.read.ArchiveEnds;
 import io.chainlog.archive.read.ArchivedLog;
 import io.chainlog.archive.read.ArchivedRequestIds;
+import io.chainlog.archive.read.RestorePlanner;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.cluster.ArchiveEnd;
@@ -73,7 +75,25 @@ public final class LogExpiry {
         limit < log.getStartOffset()
             ? log.getStartOffset()
             : log.getObject(limit).getName().firstOffset();
+    if (ArchiveReference.isServed(topic) && offset > log.getStartOffset()) {
+      offset = keepEntryOfTime(log, offset, beforeMs);
+    }
     return new LogExpiry(log, offset > log.getHistory().startOffset() ? offset : 0);
+  }
+
+  /** A restore to any time after {@code timeMs} needs a last entry, also of a log that was idle. */
+  private static long keepEntryOfTime(ArchivedLog log, long offset, long timeMs) {
+    EntryBlock block = log.getObject(offset).getFooter().findBlock(offset);
+    if (!block.isGap()
+        && log.findLostRange(offset) == null
+        && (block.lastTimestampMs() <= timeMs
+            || RestorePlanner.readEntry(log, offset).getTimestampMs() <= timeMs)) {
+      return offset;
+    }
+    ArchiveEnd end = ArchiveEnds.findEnd(log, OffsetRanges.createRanges(offset, Long.MAX_VALUE));
+    return end == null
+        ? offset
+        : log.getObject(end.position().offset() - 1).getName().firstOffset();
   }
 
   /** Returns the log's new start, or 0 if none of its entries expires. */

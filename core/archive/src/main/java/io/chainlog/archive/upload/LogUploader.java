@@ -7,6 +7,7 @@ import io.chainlog.archive.format.ArchiveObject;
 import io.chainlog.archive.format.ChainEnd;
 import io.chainlog.archive.format.Digests;
 import io.chainlog.archive.format.EarlierIdPage;
+import io.chainlog.archive.format.LogIdMarkers;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.format.ObjectBuilder;
 import io.chainlog.archive.format.ObjectFooter;
@@ -116,6 +117,9 @@ public final class LogUploader {
       confirmHistory();
       ArchiveWriters.registerCluster(store, job);
       StoredTopic.storeTopic(store, job.topic(), job.timeMs());
+    }
+    if (job.isOfCheckpoints()) {
+      LogIdMarkers.storeMarker(store, job.highestLogId());
     }
     ArchivedLog archive = openHistory();
     ChainEnd end = adoptObjects(archive);

@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A log to archive, as one status of the cluster has shown it.
  *
+ * @param highestLogId of any log that this archiver has seen in the cluster
  * @param active whether the log accepts appends. Otherwise its reads may time out.
  * @param limit null if the job may upload the whole log
  */
 public record UploadJob(
     long clusterId,
+    int highestLogId,
     TopicDescriptor topic,
     long timeMs,
     ArchivedLogStatus log,
@@ -25,7 +27,7 @@ public record UploadJob(
   }
 
   UploadJob withLimit(Limit value) {
-    return new UploadJob(clusterId, topic, timeMs, log, active, value);
+    return new UploadJob(clusterId, highestLogId, topic, timeMs, log, active, value);
   }
 
   boolean isOfCheckpoints() {

@@ -34,6 +34,8 @@ public final class UploadSchedule {
 
   private @Nullable CheckpointBarrier pendingBarrier;
 
+  private int highestLogId;
+
   /** {@code seed} must differ between archivers. */
   public UploadSchedule(long intervalMs, long seed) {
     this.intervalMs = intervalMs;
@@ -52,13 +54,17 @@ public final class UploadSchedule {
             .filter(LogStatus::active)
             .map(LogStatus::logId)
             .collect(Collectors.toSet());
+    highestLogId =
+        status.logs().stream().mapToInt(LogStatus::logId).reduce(highestLogId, Math::max);
     var jobs = new ArrayList<UploadJob>();
     for (ArchiveStatus archive : status.archives()) {
       TopicDescriptor topic = archive.topic();
       if (topic.archive().isWritable()) {
         for (ArchivedLogStatus log : archive.logs()) {
           boolean isActive = activeLogIds.contains(topic.logIds().get(log.log()));
-          jobs.add(new UploadJob(status.clusterId(), topic, archive.timeMs(), log, isActive, null));
+          jobs.add(
+              new UploadJob(
+                  status.clusterId(), highestLogId, topic, archive.timeMs(), log, isActive, null));
         }
       }
     }

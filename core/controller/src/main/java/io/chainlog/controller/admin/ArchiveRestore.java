@@ -48,6 +48,7 @@ final class ArchiveRestore {
     List<RestoredTopic> topics = request.topics();
     checkEmptyCluster();
     checkTopics(topics);
+    AdminException.checkRange("highest_log_id", request.highestLogId(), 0, Integer.MAX_VALUE / 2);
     RestoreRecord previous = state.getSettings().restore();
     long knownOffset =
         topics.stream().mapToLong(ArchiveRestore::findKnownOffset).reduce(0, Math::max);
@@ -64,7 +65,9 @@ final class ArchiveRestore {
             knownEpoch + Adoption.SKIPPED_NUMBER_COUNT,
             RestoreOffsets.convertToSeconds(resumeOffset));
     int lastLogId =
-        topics.stream().flatMap(topic -> topic.topic().logIds().stream()).reduce(0, Math::max);
+        topics.stream()
+            .flatMap(topic -> topic.topic().logIds().stream())
+            .reduce(request.highestLogId(), Math::max);
     RestoreRecord restore =
         previous.editRecord(
             next -> {

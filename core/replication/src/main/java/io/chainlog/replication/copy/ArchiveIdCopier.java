@@ -45,6 +45,12 @@ final class ArchiveIdCopier {
   /** The import of the ids from before the archive began. */
   private @Nullable ClientImport earlierImport;
 
+  /**
+   * The history is known to have no object below this offset. It can start below the topic's
+   * archive, if the same URL was set again.
+   */
+  private long objectStartOffset;
+
   private boolean isBusy;
   private long nextStepNanos;
   private long nextPassNanos;
@@ -59,6 +65,11 @@ final class ArchiveIdCopier {
   void setConfiguration(@Nullable ChainConfiguration chain) {
     boolean isFirst =
         chain != null && chain.findMemberIndex(services.messenger().getIdentity()) == 0;
+    if (chain == null
+        || configuration == null
+        || chain.repairs().archiveHistoryId() != configuration.repairs().archiveHistoryId()) {
+      objectStartOffset = 0;
+    }
     configuration = isFirst ? chain : null;
     if (!isFirst) {
       passedRanges = List.of();
@@ -105,7 +116,7 @@ final class ArchiveIdCopier {
       ranges = selectPendingRanges(selectArchivedRanges(log.listRangesWithoutIds()));
     }
     List<OffsetRange> laterRanges =
-        OffsetRanges.subtractRanges(ranges, services.archive().listEarlierRanges());
+        OffsetRanges.subtractRanges(ranges, OffsetRanges.createRanges(0, objectStartOffset));
     if (!laterRanges.isEmpty()) {
       isBusy = true;
       OffsetRange range = laterRanges.getLast();
@@ -114,6 +125,7 @@ final class ArchiveIdCopier {
       readEarlierIds(ranges, exact);
     } else if (nowNanos - nextPassNanos >= 0) {
       passedRanges = List.of();
+      objectStartOffset = 0;
     }
   }
 
@@ -194,7 +206,6 @@ final class ArchiveIdCopier {
       ClientImport current, List<OffsetRange> ranges, ArchiveResult<ClientPage> result) {
     switch (result) {
       case ArchiveResult.Success<ClientPage>(ClientPage page) when configuration != null -> {
-        // The history may be from an earlier period in which the topic had this archive.
         passRanges(OffsetRanges.subtractRanges(ranges, page.ranges()));
         current.importArchivedPage(page, this::finishStep);
       }
@@ -209,6 +220,11 @@ final class ArchiveIdCopier {
 
   private void handleIds(OffsetRange range, ArchiveResult<ArchivedIds> result) {
     switch (result) {
+      case ArchiveResult.Success<ArchivedIds>(ArchivedIds ids)
+          when ids.range().countEntries() == 0 -> {
+        objectStartOffset = range.toOffset();
+        finishStep(true);
+      }
       case ArchiveResult.Success<ArchivedIds>(ArchivedIds ids) when configuration != null ->
           importIds(ids);
       case ArchiveResult.Failure<ArchivedIds> failure when failure.isCorrupt() -> {

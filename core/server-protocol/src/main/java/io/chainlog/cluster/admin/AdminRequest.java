@@ -222,9 +222,16 @@ public sealed interface AdminRequest {
   /**
    * Creates the topics of an empty cluster from archives, which it only reads until {@link
    * ResumeArchive}.
+   *
+   * @param highestLogId the highest to which a restored checkpoint can refer, or 0 if that is
+   *     unknown
    */
   @SinceVersion(ClusterVersion.RELEASE_1_2)
-  record RestoreArchive(List<RestoredTopic> topics, boolean preview) implements AdminRequest {}
+  record RestoreArchive(
+      List<RestoredTopic> topics,
+      boolean preview,
+      @SinceVersion(ClusterVersion.RELEASE_1_3) int highestLogId)
+      implements AdminRequest {}
 
   /** Lets archivers continue the archives from which the cluster was restored. */
   @SinceVersion(ClusterVersion.RELEASE_1_2)

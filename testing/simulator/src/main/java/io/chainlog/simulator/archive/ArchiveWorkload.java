@@ -141,7 +141,7 @@ public final class ArchiveWorkload implements AutoCloseable {
     readOnlyInvariant = new ReadOnlyArchiveIsUnchanged(store);
     archivers.forEach(SimulatedArchiver::replaceClient);
     isArchiving = true;
-    return new AdminRequest.RestoreArchive(topics, false);
+    return new AdminRequest.RestoreArchive(topics, false, 0);
   }
 
   private TopicDescriptor readSettings(String name, long untilMs) {

@@ -44,6 +44,25 @@ class ArchivedRequestIdScenarioTest extends ArchivedScenario {
     assertThat(gaps).containsExactly(new OffsetRange(0, trimOffset));
   }
 
+  @RepeatedTest(3)
+  void recoversTheIdsFromBeforeTheSameArchiveWasSetAgain() {
+    archiveAndTrim(10);
+    log.setServedFromArchive(false);
+    for (String url : List.of("", "s3://simulated")) {
+      sendAdminRequest(new AdminRequest.SetArchive(Operator.TOPIC, url, false, false));
+    }
+    archiveEntries(3);
+    long commitOffset = log.getCommitOffset();
+
+    loseTrimmedRequestIds();
+
+    waitUntil("the chain is whole", operator::areChainsWhole);
+    assertThat(waitForResponse(sendAppend(getMembers().getFirst(), 5)))
+        .asString()
+        .contains("REQUEST_EXPIRED");
+    assertThat(log.getCommitOffset()).isEqualTo(commitOffset);
+  }
+
   @RepeatedTest(SEED_COUNT)
   void readsARequestOnceAfterItsObjectIsRepaired() {
     // A retry of an id below the client's highest known one would be refused.

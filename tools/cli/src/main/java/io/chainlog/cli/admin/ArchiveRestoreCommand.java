@@ -1,5 +1,6 @@
 package io.chainlog.cli.admin;
 
+import io.chainlog.archive.format.LogIdMarkers;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.format.StoredTopic;
 import io.chainlog.archive.read.ArchiveGrowth;
@@ -20,6 +21,7 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.checkpoint.CheckpointStore;
 import io.chainlog.cluster.ArchiveSettings;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.LogStatus;
@@ -132,14 +134,9 @@ final class ArchiveRestoreCommand {
     for (String name : listNames(stores)) {
       PlannedTopic plan = planTopic(selectSource(stores, name), null);
       plans.add(plan);
-      TopicDescriptor topic = plan.source().topic();
-      // One set-archive changes both topics. The controllers refuse a topic without its pair.
-      if (topic.config().isCompacted()) {
-        RestoreSource.listSources(stores, TopicNames.formatSnapshotTopic(name)).stream()
-            .filter(source -> source.topic().archive().timeMs() == topic.archive().timeMs())
-            .filter(source -> source.topic().logIds().size() == topic.logIds().size())
-            .findFirst()
-            .ifPresent(source -> plans.add(planTopic(source, plan)));
+      // The controllers refuse a compacted topic without its snapshots.
+      if (plan.source().topic().config().isCompacted()) {
+        plan.source().findSnapshots().ifPresent(source -> plans.add(planTopic(source, plan)));
       }
     }
     for (long topicId : topicIds) {
@@ -149,8 +146,15 @@ final class ArchiveRestoreCommand {
     }
     long lastTimeMs = findLastTimeMs(plans);
     List<RestoredTopic> topics = plans.stream().map(plan -> createTopic(plan, lastTimeMs)).toList();
+    int highestLogId =
+        stores.stream().mapToInt(LogIdMarkers::readHighestLogId).reduce(0, Math::max);
+    // Controllers of an earlier release refuse the field.
+    boolean acceptsLogId = connection.fetchStatus().clusterVersion() >= ClusterVersion.RELEASE_1_3;
     connection.sendChange(
-        new AdminRequest.RestoreArchive(topics, change.isPreview()), effects, output);
+        new AdminRequest.RestoreArchive(
+            topics, change.isPreview(), acceptsLogId ? highestLogId : 0),
+        effects,
+        output);
     if (!change.isPreview()) {
       waitUntilActive(connection);
       printCompletion(listPositionsPastEnd(connection, topics));
@@ -201,7 +205,19 @@ final class ArchiveRestoreCommand {
           "The name %s has had the topic ids %s, the latest first. This restores %d; see --topic-id."
               .formatted(name, ids, selected.topic().topicId()));
     }
-    return selected;
+    return selectArchive(selected, sources);
+  }
+
+  /** Chooses among the archives between which the topic of {@code newest} has moved. */
+  private RestoreSource selectArchive(RestoreSource newest, List<RestoreSource> sources) {
+    List<RestoreSource> archives =
+        sources.subList(sources.indexOf(newest), sources.size()).stream()
+            .filter(source -> source.topic().topicId() == newest.topic().topicId())
+            .toList();
+    return archives.stream()
+        .filter(source -> source.hasAnyHistory(historyIds))
+        .findFirst()
+        .orElseGet(() -> archives.stream().reduce(RestoreSource::selectLonger).orElseThrow());
   }
 
   /** {@code compacted} is null unless {@code source} has its snapshots. */

@@ -5,13 +5,17 @@ import io.chainlog.archive.format.ObjectName;
 import io.chainlog.archive.format.StoredTopic;
 import io.chainlog.archive.read.ArchiveScanner;
 import io.chainlog.archive.read.ArchivedLog;
+import io.chainlog.archive.read.HistorySelector;
+import io.chainlog.archive.read.RestoreSource;
 import io.chainlog.archive.read.ScanRange;
+import io.chainlog.archive.read.SnapshotScanner;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.cli.support.ArchiveOptions;
 import io.chainlog.cli.support.CommandException;
 import io.chainlog.cli.support.KeyedLogOptions;
 import io.chainlog.cli.support.StandardOutput;
 import io.chainlog.client.LogEntry;
+import io.chainlog.cluster.TopicDescriptor;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
@@ -41,7 +45,9 @@ final class ArchivePrinter implements ArchiveScanner.Visitor {
           location = topic.locateLog(index);
           ArchivedLog log = archive.openLog(store, location);
           checkStart(log, range);
-          new ArchiveScanner(log, range, this, executor).scanEntries();
+          if (printCompactedEntries(topic.decodeSettings(), log, archive, range, executor)) {
+            new ArchiveScanner(log, range, this, executor).scanEntries();
+          }
         }
       }
     } finally {
@@ -72,6 +78,35 @@ final class ArchivePrinter implements ArchiveScanner.Visitor {
   @Override
   public void visitKeylessEntries(int entryCount) {
     keylessCount += entryCount;
+  }
+
+  /** Prints what only a snapshot has, and returns false if that reaches {@code maxCount}. */
+  private boolean printCompactedEntries(
+      TopicDescriptor topic,
+      ArchivedLog log,
+      ArchiveOptions archive,
+      ScanRange range,
+      Executor executor) {
+    if (!topic.config().isCompacted()
+        || range.fromOffset() != ScanRange.OLDEST
+        || log.getStartOffset() <= topic.getFirstOffset()) {
+      return true;
+    }
+    ArchivedLog snapshots =
+        new RestoreSource(log.getStore(), topic)
+            .findSnapshots()
+            .map(source -> source.locateLog(location.logIndex()))
+            .filter(snapshotLog -> HistorySelector.hasHistory(log.getStore(), snapshotLog))
+            .map(snapshotLog -> archive.openLog(log.getStore(), snapshotLog))
+            .orElse(null);
+    try {
+      return new SnapshotScanner(log, range, this)
+          .scanEntries(snapshots, topic.getFirstOffset(), executor);
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(
+          "%s; read the later entries with --log %d --from %d"
+              .formatted(e.getMessage(), location.logIndex(), log.getStartOffset()));
+    }
   }
 
   private static int[] listLogIndexes(
