@@ -203,7 +203,7 @@ final class ProducerTimestampIT {
   }
 
   @Test
-  void endsALongSearchBeforeTheRecord() throws Exception {
+  void findsARecordAfterALongScan() throws Exception {
     LogName log = createLog("backfill", Map.of());
     for (int index = 0; index < 40; index++) {
       client
@@ -213,7 +213,7 @@ final class ProducerTimestampIT {
     }
 
     assertThat(findOffset(log, 10)).isEqualTo(10);
-    assertThat(findOffset(log, 39)).isBetween(16L, 38L);
+    assertThat(findOffset(log, 39)).isEqualTo(39);
   }
 
   private static LogName createLog(String topic, Map<String, String> configs) throws Exception {

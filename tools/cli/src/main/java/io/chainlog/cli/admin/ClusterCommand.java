@@ -248,6 +248,15 @@ public final class ClusterCommand {
       @Mixin ChangeOptions change,
       @Mixin ConnectionOptions connection,
       @Mixin OutputOptions output) {
+    // A leader of 1.2.0 reports success for its own version.
+    AdminResponse.Result preview =
+        connection
+            .connectAdmin()
+            .sendRequest(new AdminRequest.FinalizeUpgrade(true), AdminResponse.Result.class);
+    if (preview.effects().contains("The cluster is already at version 4.")) {
+      throw new CommandException(
+          "the cluster stays at version 4, because the controller leader is a server of an earlier release; upgrade all servers first");
+    }
     connection.sendChange(new AdminRequest.FinalizeUpgrade(change.isPreview()), output);
   }
 
