@@ -123,7 +123,7 @@ public final class KafkaGateway implements AutoCloseable {
     KafkaListener started = Objects.requireNonNull(listener);
     return CompletableFuture.allOf()
         .thenComposeAsync(
-            _ -> started.drainConnections(isFinal, produce::hasUnacknowledgedBatches),
+            _ -> started.drainConnections(isFinal, produce::getUnacknowledgedProgress),
             cluster.loop());
   }
 

@@ -52,9 +52,11 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.assertj.core.api.ThrowingConsumer;
@@ -271,6 +273,29 @@ final class GatewayIT {
               () -> producer.send(new ProducerRecord<>("default", 1, 1L, null, "equal")).get())
           .hasMessageContaining("may repeat records");
       producer.send(new ProducerRecord<>("default", 1, null, "later")).get();
+    }
+    LocalProcess controller = cluster.getControllers().getFirst();
+    controller.killProcess();
+    try (Admin admin = Admin.create(settings)) {
+      // Only a gateway that has the controllers says that a topic is missing.
+      Clusters.createWait("the loss of the controllers")
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(
+                          () ->
+                              admin
+                                  .describeTopics(
+                                      List.of("missing"),
+                                      new DescribeTopicsOptions().timeoutMs(2000))
+                                  .allTopicNames()
+                                  .get())
+                      .hasCauseInstanceOf(LeaderNotAvailableException.class));
+      try (var producer =
+          new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+        assertThat(producer.partitionsFor("default")).hasSize(3);
+      }
+    } finally {
+      controller.startProcess();
     }
   }
 

@@ -478,6 +478,22 @@ final class KafkaGroupIT {
   }
 
   @Test
+  void refusesAListingWhileACheckpointLogHasNoLeader() throws Exception {
+    LocalProcess holder = commitAtSeparateHolder();
+    LocalProcess coordinator = findHead("checkpoints");
+    // The log of a restarted sole member is fenced until an operator resumes it.
+    coordinator.killProcess();
+    coordinator.startProcess();
+
+    try (var socket = new KafkaSocket(cluster.getKafkaAddress(holder))) {
+      Clusters.createWait("the refusal")
+          .until(
+              () -> socket.callApi(new ListGroupsRequestData(), 0, new ListGroupsResponseData()),
+              listing -> listing.errorCode() == Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    }
+  }
+
+  @Test
   void listsGroupsWithoutTheControllers() throws Exception {
     var _ = commitAndKillController();
 

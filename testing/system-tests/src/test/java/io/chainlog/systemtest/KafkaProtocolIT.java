@@ -694,6 +694,23 @@ final class KafkaProtocolIT {
   }
 
   @Test
+  void closesAConnectionThatAsksOnlyForPartitionsOfAnotherLeader() throws Exception {
+    connectToBroker(startChainsOfOne().getLast());
+    socket.callApi(new ApiVersionsRequestData(), 0, new ApiVersionsResponseData());
+
+    Clusters.createWait("the end of the connection")
+        .until(
+            () -> {
+              try {
+                assertThat(produceValue(0, 0, "scan")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+                return false;
+              } catch (EOFException _) {
+                return true;
+              }
+            });
+  }
+
+  @Test
   void keepsTheLeaderOfKafkaJsWhenItUsesANewTopic() throws Exception {
     startCluster(3, 1);
     // Single replicas on all nodes, each of which could be the leader of its own request.

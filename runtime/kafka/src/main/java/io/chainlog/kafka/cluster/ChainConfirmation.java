@@ -1,12 +1,17 @@
 package io.chainlog.kafka.cluster;
 
+import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
 import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Decides whether a node without contact with the controllers may answer from its last table. */
@@ -32,21 +37,47 @@ public final class ChainConfirmation {
     if (view.isOnGateway() && view.findLocalBroker() == null) {
       return CompletableFuture.completedFuture(false);
     }
+    return confirmTopics(cluster, view, view.getTopics().stream().sorted(TOPIC_ORDER).toList())
+        .completeOnTimeout(false, CONFIRMATION_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** A topic outside a gateway's certificate proves nothing, so the next ones replace it. */
+  private static CompletableFuture<Boolean> confirmTopics(
+      ClusterAccess cluster, ClusterView view, List<TopicDescriptor> topics) {
     var queries = new ArrayList<CompletableFuture<LogRange>>();
-    for (TopicDescriptor topic : view.getTopics().stream().sorted(TOPIC_ORDER).toList()) {
+    Set<String> deniedTopics = ConcurrentHashMap.newKeySet();
+    for (TopicDescriptor topic : topics) {
       for (int index = 0; index < topic.logIds().size(); index++) {
         String address = view.findLocalSource(topic, index);
         if ((address != null || view.isOnGateway()) && queries.size() < MAX_CONFIRMED_LOG_COUNT) {
           var log = new LogName(topic.name(), index);
-          queries.add(
+          CompletableFuture<LogRange> query =
               address == null
                   ? cluster.getClient().getOffsetRange(log)
-                  : cluster.getClient().getOffsetRangeFromMember(address, log));
+                  : cluster.getClient().getOffsetRangeFromMember(address, log);
+          queries.add(
+              query.whenComplete(
+                  (_, failure) -> {
+                    if (failure != null
+                        && ChainlogException.findErrorCode(failure)
+                            == ErrorCode.PERMISSION_DENIED) {
+                      deniedTopics.add(topic.name());
+                    }
+                  }));
         }
       }
     }
     return CompletableFuture.allOf(queries.toArray(CompletableFuture<?>[]::new))
         .handle((_, failure) -> failure == null && !queries.isEmpty())
-        .completeOnTimeout(false, CONFIRMATION_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+        .thenCompose(
+            isConfirmed ->
+                deniedTopics.isEmpty()
+                    ? CompletableFuture.completedFuture(isConfirmed)
+                    : confirmTopics(
+                        cluster,
+                        view,
+                        topics.stream()
+                            .filter(topic -> !deniedTopics.contains(topic.name()))
+                            .toList()));
   }
 }

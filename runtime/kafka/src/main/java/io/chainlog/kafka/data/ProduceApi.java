@@ -10,6 +10,7 @@ import io.chainlog.cluster.memory.MemoryPool;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.server.KafkaExchange;
+import io.chainlog.kafka.server.KafkaListener;
 import io.chainlog.kafka.server.Principal;
 import io.chainlog.kafka.server.ProduceScheduler;
 import io.chainlog.kafka.server.Results;
@@ -98,9 +99,9 @@ public final class ProduceApi {
     pendingAppends = new PendingAppends(cluster, memory);
   }
 
-  /** Returns whether a stop would lose a batch with {@code acks=0}. */
-  public boolean hasUnacknowledgedBatches() {
-    return !unacknowledgedBatches.isEmpty();
+  public KafkaListener.BatchProgress getUnacknowledgedProgress() {
+    return new KafkaListener.BatchProgress(
+        unacknowledgedBatches.getFinishedCount(), !unacknowledgedBatches.isEmpty());
   }
 
   public CompletableFuture<InitProducerIdResponseData> createProducerId(

@@ -195,6 +195,7 @@ final class ProducerStream {
       BatchHeader header,
       CompletableFuture<Long> previousResult) {
     EntryGroups.assignRequestIds(entries, requestId);
+    boolean isQueued = queue != null;
     Supplier<CompletableFuture<Long>> attempt =
         () ->
             cluster
@@ -206,7 +207,9 @@ final class ProducerStream {
         // After a failover, this batch may have reached the new head before the previous one.
         .exceptionallyCompose(
             failure ->
+                // A queue retries such batches together. Here each would take a round trip.
                 ChainlogException.findErrorCode(failure) != ErrorCode.PREDECESSOR_MISSING
+                        || isQueued
                     ? CompletableFuture.failedFuture(failure)
                     : previousResult
                         .exceptionallyCompose(

@@ -21,8 +21,8 @@ final class UnacknowledgedBatches {
   private static final long RETRY_DELAY_MS = 100;
   private static final long QUOTA_RETRY_DELAY_MS = 1000;
 
-  /** Above the requests that a connection has in progress. */
-  private static final int MAX_RESUMED_BATCH_COUNT = 32;
+  /** A longer queue is sent one batch at a time, so that it does not fill the head. */
+  private static final int MAX_OVERLAP_BYTES = 4 << 20;
 
   /** The result of a request that has ended before its batch is stored. */
   private static final long PENDING_OFFSET = -1;
@@ -47,6 +47,7 @@ final class UnacknowledgedBatches {
   private final ProducePolicy policy;
   private final long maxBytes;
   private long totalBytes;
+  private long finishedCount;
 
   UnacknowledgedBatches(ClusterAccess cluster, ProducePolicy policy, long maxBytes) {
     this.cluster = cluster;
@@ -56,6 +57,10 @@ final class UnacknowledgedBatches {
 
   boolean isEmpty() {
     return totalBytes == 0;
+  }
+
+  long getFinishedCount() {
+    return finishedCount;
   }
 
   StreamQueue createQueue(ProducerStream stream, LogName log) {
@@ -70,6 +75,7 @@ final class UnacknowledgedBatches {
     private final ProducerStream stream;
     private final LogName log;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+    private long queuedBytes;
     private boolean isRetrying;
 
     /**
@@ -96,6 +102,7 @@ final class UnacknowledgedBatches {
         batch.result.complete(PENDING_OFFSET);
       }
       totalBytes += batch.getChargedBytes();
+      queuedBytes += batch.getChargedBytes();
       batches.add(batch);
       if (batches.size() == 1) {
         resumeOldestBatch();
@@ -157,7 +164,7 @@ final class UnacknowledgedBatches {
 
     /** Follows the success of the oldest batch. A busy producer would never let the queue empty. */
     private void resumeOverlap() {
-      if (isRetrying && batches.size() <= MAX_RESUMED_BATCH_COUNT) {
+      if (isRetrying && queuedBytes <= MAX_OVERLAP_BYTES) {
         isRetrying = false;
         batches.stream()
             .skip(1)
@@ -168,7 +175,10 @@ final class UnacknowledgedBatches {
     }
 
     private void removeOldestBatch() {
-      totalBytes -= batches.remove().getChargedBytes();
+      long byteCount = batches.remove().getChargedBytes();
+      totalBytes -= byteCount;
+      queuedBytes -= byteCount;
+      finishedCount++;
       if (batches.isEmpty()) {
         isRetrying = false;
         isLogUnavailable = false;

@@ -194,10 +194,7 @@ final class ConsumerGroup {
     var response = new CompletableFuture<JoinGroupResponseData>();
     member.pendingJoin = response;
 
-    if (replaced != null
-        && listSubscribedTopics(replaced).equals(listSubscribedTopics(member))
-        && state == State.STABLE
-        && member.getProtocolNames().contains(protocolName)) {
+    if (replaced != null && canResumeInstance(replaced, member)) {
       resumeInstance(member);
     } else if (!hasChanged
         && (state == State.COMPLETING || (state == State.STABLE && !memberId.equals(leaderId)))) {
@@ -415,6 +412,28 @@ final class ConsumerGroup {
     successor.assignment = previous.assignment;
     successor.topicIds = previous.topicIds;
     return previous;
+  }
+
+  /**
+   * A member that has revoked partitions still owes the join that reassigns them. And only a leader
+   * that has computed the assignment notices the creation of a subscribed topic.
+   */
+  private boolean canResumeInstance(GroupMember replaced, GroupMember successor) {
+    return state == State.STABLE
+        && successor.getProtocolNames().contains(protocolName)
+        && listSubscribedTopics(replaced).equals(listSubscribedTopics(successor))
+        && !AssignedTopics.hasRevokedLogs(replaced.getMetadata(protocolName), replaced.assignment)
+        && !(replaced.memberId.equals(leaderId) && hasUnassignedTopic());
+  }
+
+  private boolean hasUnassignedTopic() {
+    var assignedTopics = new HashSet<String>();
+    members
+        .values()
+        .forEach(member -> assignedTopics.addAll(AssignedTopics.listTopics(member.assignment)));
+    return !members.values().stream()
+        .map(this::listSubscribedTopics)
+        .allMatch(assignedTopics::containsAll);
   }
 
   /** The response names the former leader, so that a restarted leader computes no assignment. */

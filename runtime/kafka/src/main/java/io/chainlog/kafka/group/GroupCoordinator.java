@@ -188,7 +188,24 @@ public final class GroupCoordinator {
   /** Also lists native readers, whose checkpoints lag tools can then show. */
   public CompletableFuture<ListGroupsResponseData> listGroups(
       KafkaExchange exchange, ListGroupsRequestData request) {
-    ClusterView view = exchange.getView();
+    // A client joins the answers of the brokers that it knows, and one may have just failed.
+    return (exchange.getView().isCurrent()
+            ? cluster.fetchConfirmedView()
+            : CompletableFuture.completedFuture(exchange.getView()))
+        .thenComposeAsync(view -> listLocalGroups(exchange, request, view), cluster.loop())
+        .exceptionally(
+            failure -> new ListGroupsResponseData().setErrorCode(convertFailure(failure)));
+  }
+
+  private CompletableFuture<ListGroupsResponseData> listLocalGroups(
+      KafkaExchange exchange, ListGroupsRequestData request, ClusterView view) {
+    TopicDescriptor topic = view.findTopic(TopicNames.CHECKPOINTS);
+    if (topic != null
+        && IntStream.range(0, topic.logIds().size())
+            .anyMatch(index -> view.listReplicas(topic, index).isEmpty())) {
+      // No broker would list the groups of a log without a leader.
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+    }
     Predicate<ListedGroup> filter =
         group ->
             isLocalCoordinator(view, group.groupId())
@@ -206,9 +223,10 @@ public final class GroupCoordinator {
             groups ->
                 new ListGroupsResponseData()
                     .setGroups(
-                        groups.values().stream().map(this::summarizeGroup).filter(filter).toList()))
-        .exceptionally(
-            failure -> new ListGroupsResponseData().setErrorCode(convertFailure(failure)));
+                        groups.values().stream()
+                            .map(this::summarizeGroup)
+                            .filter(filter)
+                            .toList()));
   }
 
   /** Runs {@code operation} on the loop, once the group is loaded. */

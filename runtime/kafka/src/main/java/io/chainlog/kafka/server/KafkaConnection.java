@@ -46,7 +46,16 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   private static final int MAX_FRAME_BYTES = 1 << 20;
   private static final int MAX_PRODUCE_FRAME_BYTES = EntryFormat.MAX_PAYLOAD_BYTES + (1 << 20);
   private static final int MAX_CONCURRENT_PRODUCE_COUNT = 16;
+
+  /** With {@code acks=0}, a slow log does not make a producer's batches larger or fewer. */
+  private static final int MAX_UNACKNOWLEDGED_PRODUCE_COUNT = 256;
+
   private static final long AUTHENTICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Longer than a failover, in which the client's metadata and this node's table may differ. */
+  private static final long MISDIRECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final int MIN_MISDIRECTED_COUNT = 3;
 
   /** What all connections of a listener share. */
   record Shared(
@@ -73,6 +82,11 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   private boolean hasWaitingFrame;
 
   private boolean hasAwaitedVerdict;
+
+  /** The requests for other leaders' partitions since the last one for a partition of this node. */
+  private int misdirectedCount;
+
+  private long firstMisdirectedNanos;
 
   private boolean isResumeRegistered;
   private boolean wasLastRequestProduce;
@@ -321,7 +335,11 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
 
   /** Returns the view with which the next request can start, or null if it must wait. */
   private @Nullable ClusterView prepareRequest(ByteBuf input, int frameBytes, boolean isProduce) {
-    int maxUnfinishedCount = isProduce && wasLastRequestProduce ? MAX_CONCURRENT_PRODUCE_COUNT : 1;
+    int maxProduceCount =
+        hasUnacknowledgedInput && produceAccount.hasSmallBacklog()
+            ? MAX_UNACKNOWLEDGED_PRODUCE_COUNT
+            : MAX_CONCURRENT_PRODUCE_COUNT;
+    int maxUnfinishedCount = isProduce && wasLastRequestProduce ? maxProduceCount : 1;
     if (isResumeRegistered
         || responses.getUnfinishedCount() >= maxUnfinishedCount
         || !produceAccount.allowsOverlap()) {
@@ -433,6 +451,26 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
               channel.eventLoop());
     }
     responses.addResponse(exchange, request, response);
+    checkDirection(exchange);
+  }
+
+  /**
+   * A client keeps its connection to a broker whose address another one has taken. It then asks for
+   * the former's partitions for ever, unless it must reconnect.
+   */
+  private void checkDirection(KafkaExchange exchange) {
+    long nowNanos = System.nanoTime();
+    if (exchange.hasLedPartition()) {
+      misdirectedCount = 0;
+    } else if (exchange.isMisdirected()) {
+      if (misdirectedCount++ == 0) {
+        firstMisdirectedNanos = nowNanos;
+      }
+      if (misdirectedCount >= MIN_MISDIRECTED_COUNT
+          && nowNanos - firstMisdirectedNanos > MISDIRECTION_TIMEOUT_NANOS) {
+        closeConnection(CloseCause.NOT_LEADER, "it asks only for partitions of other leaders");
+      }
+    }
   }
 
   private void closeConnection(CloseCause cause, String reason) {

@@ -38,6 +38,7 @@ public final class KafkaExchange {
   private long heldBytes;
   private long entryBytes;
   private boolean hasQuota;
+  private boolean namesPartition;
   private final RelayedSender sender;
   private final Set<LogName> namedLogs = ConcurrentHashMap.newKeySet();
   private final Set<LogName> ledLogs = new HashSet<>();
@@ -87,9 +88,20 @@ public final class KafkaExchange {
     if (getProfile().needsRelay()) {
       return view.checkPartition(log);
     }
+    view.checkPartition(log);
+    namesPartition = true;
     TopicDescriptor topic = view.checkLeadership(log);
     ledLogs.add(log);
     return topic;
+  }
+
+  /** Returns whether the request needs the leader of a partition, and this node leads none. */
+  boolean isMisdirected() {
+    return namesPartition && ledLogs.isEmpty();
+  }
+
+  boolean hasLedPartition() {
+    return !ledLogs.isEmpty();
   }
 
   public void setView(ClusterView latestView) {

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,10 +30,16 @@ public final class KafkaListener {
   /** Clients that need a new connection wait for this long, if the node still leads their logs. */
   private static final long DRAIN_TIMEOUT_MS = 1000;
 
-  private static final long FINAL_DRAIN_TIMEOUT_MS = 5000;
+  private static final long FINAL_DRAIN_TIMEOUT_MS = 15_000;
+
+  /** The final drain also ends when no batch has finished for this long. */
+  private static final long PROGRESS_TIMEOUT_MS = 5000;
 
   /** How long a stop waits for a connection whose first batch may be in flight. */
   private static final long FIRST_BATCH_TIMEOUT_MS = 100;
+
+  /** The state of the batches with {@code acks=0}. {@code finishedCount} only rises. */
+  public record BatchProgress(long finishedCount, boolean hasUnfinished) {}
 
   private final KafkaConnection.Shared shared;
   private final int maxConnectionCount;
@@ -71,37 +77,59 @@ public final class KafkaListener {
 
   /**
    * Accepts no further client, and ends the connections that have had a batch with {@code acks=0},
-   * or all. Completes on the loop when their input is read and {@code hasUnfinishedBatches} is
-   * false, or after a timeout. Runs on the loop.
+   * or all. Completes on the loop when their input is read and no such batch is unfinished, or
+   * after a timeout. Runs on the loop.
    */
   public CompletableFuture<Boolean> drainConnections(
-      boolean includesAll, BooleanSupplier hasUnfinishedBatches) {
+      boolean isFinal, Supplier<BatchProgress> progressSupplier) {
     if (serverChannel != null) {
       var _ = serverChannel.close();
     }
-    return pollDrain(includesAll, hasUnfinishedBatches, System.nanoTime());
+    return new Drain(isFinal, progressSupplier).pollProgress();
   }
 
-  private CompletableFuture<Boolean> pollDrain(
-      boolean includesAll, BooleanSupplier hasUnfinishedBatches, long startNanos) {
-    long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    boolean isWaiting = hasUnfinishedBatches.getAsBoolean();
-    for (KafkaConnection connection : List.copyOf(connections)) {
-      if (includesAll || connection.hasUnacknowledgedInput()) {
-        connection.shutDownOutput();
-        isWaiting |= connection.hasUnacknowledgedInput() || elapsedMs < FIRST_BATCH_TIMEOUT_MS;
+  private final class Drain {
+    private final boolean isFinal;
+    private final Supplier<BatchProgress> progressSupplier;
+    private final long startNanos = System.nanoTime();
+    private long finishedCount;
+    private long lastProgressMs;
+
+    Drain(boolean isFinal, Supplier<BatchProgress> progressSupplier) {
+      this.isFinal = isFinal;
+      this.progressSupplier = progressSupplier;
+    }
+
+    CompletableFuture<Boolean> pollProgress() {
+      long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      BatchProgress progress = progressSupplier.get();
+      if (progress.finishedCount() != finishedCount) {
+        finishedCount = progress.finishedCount();
+        lastProgressMs = elapsedMs;
       }
+      boolean isWaiting = progress.hasUnfinished();
+      for (KafkaConnection connection : List.copyOf(connections)) {
+        if (isFinal || connection.hasUnacknowledgedInput()) {
+          connection.shutDownOutput();
+          isWaiting |= connection.hasUnacknowledgedInput() || elapsedMs < FIRST_BATCH_TIMEOUT_MS;
+        }
+      }
+      boolean hasTimedOut =
+          isFinal
+              ? elapsedMs > FINAL_DRAIN_TIMEOUT_MS
+                  || elapsedMs - lastProgressMs > PROGRESS_TIMEOUT_MS
+              : elapsedMs > DRAIN_TIMEOUT_MS;
+      if (isWaiting && !hasTimedOut) {
+        return shared.cluster().startTimer(DRAIN_POLL_INTERVAL_MS).thenCompose(_ -> pollProgress());
+      }
+      if (isFinal && progress.hasUnfinished()) {
+        LOGGER.warn(
+            "Kafka batches with acks=0 are not stored after elapsedMs={}, with lastProgressMs={}",
+            elapsedMs,
+            lastProgressMs);
+      }
+      return CompletableFuture.completedFuture(!isWaiting);
     }
-    if (isWaiting && elapsedMs < (includesAll ? FINAL_DRAIN_TIMEOUT_MS : DRAIN_TIMEOUT_MS)) {
-      return shared
-          .cluster()
-          .startTimer(DRAIN_POLL_INTERVAL_MS)
-          .thenCompose(_ -> pollDrain(includesAll, hasUnfinishedBatches, startNanos));
-    }
-    if (includesAll && hasUnfinishedBatches.getAsBoolean()) {
-      LOGGER.warn("Kafka batches with acks=0 are not stored after elapsedMs={}", elapsedMs);
-    }
-    return CompletableFuture.completedFuture(!isWaiting);
   }
 
   private void acceptChannel(Channel channel) {

@@ -112,6 +112,10 @@ public final class ProduceScheduler {
       return !hasQuota || unfinishedBytes < MAX_OVERLAP_BYTES_WITH_QUOTA;
     }
 
+    boolean hasSmallBacklog() {
+      return unfinishedBytes < DEFAULT_REQUEST_BYTES;
+    }
+
     /** Records the size of the request that has started, and returns the action for its end. */
     Runnable recordRequest(long byteCount, boolean requestHasQuota) {
       hasQuota = requestHasQuota || (hasQuota && unfinishedBytes > 0);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.client.LogName;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,7 @@ class ConsumerGroupTest {
   private GroupSnapshot stored = GroupSnapshot.createEmpty("billing");
   private List<String> protocolNames = List.of("range");
   private List<String> topics = List.of("parcels");
+  private List<TopicPartition> ownedPartitions = List.of();
   private long nowMs;
   private long joinDelayMs;
   private ConsumerGroup group = loadGroup();
@@ -43,7 +45,7 @@ class ConsumerGroupTest {
 
     assertThat(response).isNotDone();
     completeWrites();
-    assertThat(response.resultNow().assignment()).isEqualTo(member.memberId().getBytes(UTF_8));
+    assertThat(response.resultNow().assignment()).isEqualTo(createAssignment(member.memberId()));
   }
 
   @Test
@@ -151,7 +153,7 @@ class ConsumerGroupTest {
 
     assertThat(restart.resultNow().generationId()).isEqualTo(first.generationId());
     assertThat(syncGroup(restart.resultNow()).resultNow().assignment())
-        .isEqualTo(first.memberId().getBytes(UTF_8));
+        .isEqualTo(createAssignment(first.memberId()));
     assertRefusal(
         () -> group.checkCommit(first.memberId(), "instance-1", first.generationId()),
         Errors.FENCED_INSTANCE_ID);
@@ -205,6 +207,30 @@ class ConsumerGroupTest {
   void rebalancesWhenAStaticMemberRestartsWithAnotherSubscription() {
     JoinGroupResponseData first = createStableGroup("instance-1");
     topics = List.of("parcels", "invoices");
+
+    var restart = joinGroup("", "instance-1");
+    completeWrites();
+
+    assertThat(restart.resultNow().generationId()).isGreaterThan(first.generationId());
+  }
+
+  @Test
+  void rebalancesWhenAStaticLeaderRestartsWhileASubscribedTopicIsUnassigned() {
+    topics = List.of("parcels", "missing");
+    JoinGroupResponseData first = createStableGroup("instance-1");
+
+    var restart = joinGroup("", "instance-1");
+    completeWrites();
+
+    assertThat(restart.resultNow().generationId()).isGreaterThan(first.generationId());
+    assertThat(restart.resultNow().leader()).isEqualTo(restart.resultNow().memberId());
+  }
+
+  @Test
+  void rebalancesWhenAStaticMemberRestartsDuringARevocation() {
+    ownedPartitions = List.of(new TopicPartition("parcels", 0), new TopicPartition("parcels", 1));
+    JoinGroupResponseData first = createStableGroup("instance-1");
+    ownedPartitions = List.of();
 
     var restart = joinGroup("", "instance-1");
     completeWrites();
@@ -287,7 +313,9 @@ class ConsumerGroupTest {
             .setSessionTimeoutMs(SESSION_TIMEOUT_MS)
             .setRebalanceTimeoutMs(REBALANCE_TIMEOUT_MS);
     byte[] metadata =
-        Utils.toArray(ConsumerProtocol.serializeSubscription(new Subscription(topics)));
+        Utils.toArray(
+            ConsumerProtocol.serializeSubscription(
+                new Subscription(topics, null, ownedPartitions)));
     protocolNames.forEach(
         name ->
             request
@@ -296,7 +324,15 @@ class ConsumerGroupTest {
     return group.joinGroup(request, new GroupMember.Identity(instanceId, "client", "host"), false);
   }
 
-  /** Assigns each member its own id. */
+  private static byte[] createAssignment(String memberId) {
+    return Utils.toArray(
+        ConsumerProtocol.serializeAssignment(
+            new Assignment(
+                List.of(new TopicPartition("parcels", 0)),
+                ByteBuffer.wrap(memberId.getBytes(UTF_8)))));
+  }
+
+  /** Assigns each member partition 0 of {@code parcels}, with its own id as user data. */
   private CompletableFuture<SyncGroupResponseData> syncGroup(JoinGroupResponseData member) {
     var assignments =
         member.members().stream()
@@ -304,7 +340,7 @@ class ConsumerGroupTest {
                 other ->
                     new SyncGroupRequestAssignment()
                         .setMemberId(other.memberId())
-                        .setAssignment(other.memberId().getBytes(UTF_8)))
+                        .setAssignment(createAssignment(other.memberId())))
             .toList();
     return group.syncGroup(
         new SyncGroupRequestData()

@@ -162,6 +162,10 @@ final class RequestDispatcher {
           true;
       // The core refuses them unless the connection may forward.
       case Request.GatewayRequest _ -> true;
+      // A gateway tests another server's table with the empty name, which no topic has.
+      case Request.GetTopic topic
+          when topic.name().isEmpty() && client.getSession().credential().isGateway() ->
+          true;
       case Request.GetTopic topic ->
           authorizeTopic(refuser, topic.name(), permissions::coversTopic);
       case Request.GetRoute route -> authorizeLog(refuser, route.logId(), permissions::coversTopic);

@@ -19,6 +19,9 @@ public final class ServerResources {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerResources.class);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Longer than any drainer's own timeout. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+
   /** Stores input whose senders will not repeat it. It bounds its own duration. */
   public interface InputDrainer {
     /** {@code isFinal} is false while the server still has its roles. */
@@ -50,7 +53,7 @@ public final class ServerResources {
   public void drainInput(boolean isFinal) {
     for (InputDrainer drainer : inputDrainers) {
       if (!stopRequest.isDone()) {
-        awaitEvent(drainer.drainInput(isFinal), CLOSE_TIMEOUT);
+        awaitEvent(drainer.drainInput(isFinal), DRAIN_TIMEOUT);
       }
     }
   }
