@@ -17,6 +17,8 @@ offset lags by up to 1 s, so neither its end nor that offset is the answer. Both
 Between an epoch's first commit and its record, the recorded chains still decide if the head was upstream of the survivor, if its own disk still has the entries, or if a running member lacks the marker.
 The first version lacked the second case, and gave up an acknowledged entry in 1 of 1,000 random runs. It also ignored the table in an adoption that only lost catalogs had caused, which `StorageScenarioTest` caught.
 Only a new head whose whole chain is lost within that interval leaves the commit offsets as evidence. So does an adoption, which adds the entries that a whole chain holds.
+A model tester then lost the last second of two intact members to the disk of an unrelated node. The catalog now lists each log's eligible nodes, about 8 bytes a log,
+and with most catalogs left only their lost disks count. Keeping what two replicas hold was rejected, because the third member and a standby can replace it.
 A report has three terms and the table eight. A survivor that has missed more falls back to its commit offset.
 
 ## How the others are given up
@@ -27,7 +29,7 @@ A report has three terms and the table eight. A survivor that has missed more fa
 | Give them up as a lost range | Kafka consumers stop at such a range, and a retry would get `REQUEST_EXPIRED`, which means that it was stored. |
 | **Extend the lost end downwards, and leave them on the disks** | Chosen. Nodes already refuse entries that they hold in an accepted loss, so it needs no new format. |
 
-The extension is a second `DataLoss` of the same epoch. It becomes an accepted loss only when a running epoch starts, because the search of the archive may replace the suffix first.
+The extension is a second `DataLoss` of the same epoch. It becomes an accepted loss only when a running epoch starts, because the search of the archive may replace the suffix first, or confirm a part of it. A model tester found that the first version hid such archived entries.
 
 ## What stays
 

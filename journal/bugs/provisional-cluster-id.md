@@ -5,5 +5,6 @@
 - **Cause:** Such controllers draw a new cluster id, and everything took it for that of another cluster.
 - **Fix:** A subscription ends only once the other cluster answers a topic lookup, which one that has never had a log does not. A gateway changes its id until then. A halted leader tells an empty node the id that an adoption would take, and the node greets clients with it.
 - **Rejected:** Withholding the id until the first topic. Released clients use no server without one, so they could not create that topic.
+- **Second fix:** The first gave the provisional id to a restarted spare of the original cluster too. A model tester found that.
 - **Test:** `GatewayAdoptionScenarioTest` and `ClusterIdChangeIT`.
 - **Cost:** One more connection before a subscription ends for another cluster. Clients of 1.2.0 still end early.

@@ -4,6 +4,7 @@
 - **Symptom:** After a start on restored directories, or an adoption without `--from-backup`, 10 offsets were acknowledged twice.
 - **Cause:** Restarted disks counted as current, and the adoption only advised the option.
 - **Fix:** An adoption needs `--from-backup` or `--current-disks` if all replicas of any log have restarted. The controllers stay halted if all members of a log run on other files than the table records (`RollbackSigns`), until `log resume --all` or `adopt-node-state --from-backup`.
+- **Restores in place:** A model tester showed that `rsync -a` keeps the lock file, which was the only evidence. A file that was created after its modification time now changes the fingerprint too (`DirectoryLockTest`).
 - **Archived logs:** After a cold start, each searches its archive, and continues after any later entries. The search ends after 10 s, because an outage of the store must not stop appends.
 - **Test:** `BackupOffsetsTest` and `ArchiveAdoptionScenarioTest.noticesSnapshotsOfAllDisksAtAColdStart`.
 - **Cost:** One option in such an adoption, and one command after a whole cluster has moved by a file copy. After a power loss, an archived log resumes one search later, or 10 s later if the store is down.

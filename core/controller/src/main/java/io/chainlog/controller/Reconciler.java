@@ -89,7 +89,7 @@ final class Reconciler {
   /** By log id. They go out with the next change, or at the end of the sweep. */
   private final Map<Integer, Command.CommitOffset> commitOffsets = new TreeMap<>();
 
-  /** By name, the topics whose reservation the present decision raises. */
+  /** By name, the topics whose reservation or expired offsets the present decision raises. */
   private final Map<String, TopicDescriptor> raisedTopics = new TreeMap<>();
 
   /** The first log id that the next decision examines, if more logs have changed than it can. */
@@ -333,6 +333,14 @@ final class Reconciler {
     planReservation(view, nowMs);
     if (SuccessionRule.awaitsCatalog(view)) {
       requestCatalog(view);
+    }
+    // A table from a backup lacks the later expiries, and their trims.
+    long expiredOffset = ArchiveRecovery.findExpiredOffset(view);
+    int logIndex = view.log().index();
+    if (expiredOffset > view.topic().archive().getExpiredOffset(logIndex)) {
+      TopicDescriptor topic = raisedTopics.getOrDefault(view.topic().name(), view.topic());
+      raisedTopics.put(topic.name(), ArchiveRecovery.raiseExpiredOffset(topic, logIndex, expiredOffset));
+      return new Change.PutLog(view.log().editLog().raiseTrimOffset(expiredOffset).buildLog(), null);
     }
     Change.PutLog extension = ArchiveRecovery.planExtension(view, clock.getTimeMs(nowMs));
     if (extension != null) {

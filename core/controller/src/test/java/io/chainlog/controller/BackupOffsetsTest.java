@@ -1,5 +1,8 @@
 package io.chainlog.controller;
 
+import io.chainlog.cluster.TopicDescriptor;
+import io.chainlog.cluster.admin.RestoredTopic;
+import io.chainlog.cluster.ArchiveEnd;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.Catalog;
@@ -285,5 +288,32 @@ class BackupOffsetsTest {
     restartWholeCluster(snapshot, List.of());
 
     assertThat(cluster.getStatus().whole()).as("log after an undeclared restore").isFalse();
+  }
+
+  @Test
+  void takesNoArchivedCheckpointThatARestoreHasLeftOut() {
+    cluster.sendAdmin(new AdminRequest.CreateTopic(TopicNames.CHECKPOINTS, 1, 3, 2, 0, 0));
+    TopicDescriptor topic = cluster.listTopics().getFirst();
+    var restored = new ModelCluster(3);
+    restored.nodes.forEach(node -> node.archiveEnd = ArchiveEnd.NONE);
+    var log = new RestoredTopic.RestoredLog(7, 0, 0, LogPosition.ZERO, 1);
+    restored.sendAdmin(
+        new AdminRequest.RestoreArchive(
+            List.of(new RestoredTopic("s3://bucket/production", topic, List.of(log))), false));
+    restored.waitUntilWhole(10_000);
+    restored.sendAdmin(new AdminRequest.ResumeArchive(false));
+    restored.runFor(1000);
+    for (ModelNode node : restored.nodes) {
+      node.killProcess();
+      node.archiveEnd = new ArchiveEnd(7, new LogPosition(1, 50), 0, List.of());
+      node.startProcess();
+    }
+    restored.replaceLeader(StateCodec.encodeSnapshot(new ClusterState().createSnapshot()));
+    restored.runFor(5000);
+
+    restored.sendAdmin(new AdminRequest.AdoptNodeState(List.of(), false, false, true));
+    restored.waitUntilWhole(10_000);
+
+    assertThat(restored.getChanges()).noneMatch(change -> change.reason().contains("the archive"));
   }
 }

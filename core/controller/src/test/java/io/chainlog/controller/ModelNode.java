@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.ChainActivity;
 import io.chainlog.cluster.ChainConfiguration;
@@ -108,6 +109,10 @@ final class ModelNode implements PollConnection {
   String relayOnlyReason;
   long clockSkewMs;
   boolean clockSteady;
+
+  /** What its search of the archive finds, for any log. */
+  ArchiveEnd archiveEnd;
+
   List<Long> stoppedIncarnations = List.of();
   CatalogRecord.Stored catalog;
   ClusterTime clusterTime = ClusterTime.UNKNOWN;
@@ -439,7 +444,7 @@ final class ModelNode implements PollConnection {
                     false,
                     comparedHolders,
                     List.of(),
-                    null,
+                    archiveEnd,
                     List.of(),
                     List.of(),
                     0,

@@ -87,7 +87,7 @@ class ReplacedDiskAdoptionTest {
     assertThat(previewAdoption()).doesNotContain("gap");
   }
 
-  /** The lost fourth member may have continued the log with the other lost node. */
+  /** The lost fourth member may have continued the log with another lost node, as too few catalogs are left to deny. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void leavesGapUnlessEveryMemberOfTheLastEpochStillRuns(boolean hasFourthMember) {
@@ -103,7 +103,7 @@ class ReplacedDiskAdoptionTest {
         cluster.nodes.stream()
             .filter(node -> !members.contains(node))
             .sorted(Comparator.comparing(node -> node.replicas.isEmpty()))
-            .limit(2)
+            .limit(5)
             .toList();
     for (ModelNode node : lostNodes) {
       node.killProcess();
@@ -112,5 +112,22 @@ class ReplacedDiskAdoptionTest {
     }
 
     assertThat(previewAdoption().contains("New entries follow a gap")).isEqualTo(hasFourthMember);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsOnlyTheLostDisksOnWhichTheLogMayHaveRun(boolean losesStandby) {
+    List<ModelNode> members = listMembers();
+    members.getFirst().appendsPerSecond = 100;
+    cluster.waitUntil(20_000, () -> !cluster.getLog().otherReplicas().isEmpty());
+    cluster.runFor(1000);
+    ModelNode standby = cluster.getNode(cluster.getLog().otherReplicas().getFirst().node());
+    ModelNode otherNode = losesStandby ? standby : cluster.getSpare();
+    cluster.core.handleLeadershipLoss();
+    cluster.nodes.forEach(ModelNode::killProcess);
+    List.of(members.getLast(), otherNode).forEach(ModelNode::wipeDisk);
+    cluster.nodes.forEach(ModelNode::startProcess);
+
+    assertThat(previewAdoption().contains("New entries follow a gap")).isEqualTo(losesStandby);
   }
 }

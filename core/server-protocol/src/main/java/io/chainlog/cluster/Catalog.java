@@ -29,7 +29,8 @@ public record Catalog(
     @SinceVersion(ClusterVersion.RELEASE_1_2) List<Quota> quotas,
     @SinceVersion(ClusterVersion.RELEASE_1_2) long minFirstOffset,
     @SinceVersion(ClusterVersion.RELEASE_1_3) List<LostDisks> lostDisks,
-    @SinceVersion(ClusterVersion.RELEASE_1_3) @Nullable Long siteOutageWaitMs) {
+    @SinceVersion(ClusterVersion.RELEASE_1_3) @Nullable Long siteOutageWaitMs,
+ @SinceVersion(ClusterVersion.RELEASE_1_3) List<EligibleNodes> eligibleNodes) {
 
   public int getClusterVersion() {
     return ClusterVersion.decodeField(clusterVersion);
@@ -52,6 +53,11 @@ public record Catalog(
       List<Long> removedStorageIds,
       long abandonedEpoch,
       @SinceVersion(ClusterVersion.RELEASE_1_2) String site) {}
+
+  /**
+   * The nodes that can be members of a log without a further catalog, as indexes of {@code nodes}.
+   */
+  public record EligibleNodes(int logId, List<Integer> nodeIndexes) {}
 
   /** Of the members of {@code epoch}, {@code diskCount} were removed or have new directories. */
   public record LostDisks(int logId, long epoch, int diskCount) {}

@@ -253,7 +253,7 @@ final class CheckpointRebuildTest {
             List.of(),
             0,
             List.of(),
-            null);
+            null, List.of());
     Files.write(
         directory.resolve(CatalogRecord.FILE_NAME),
         CatalogRecord.encodeRecord(

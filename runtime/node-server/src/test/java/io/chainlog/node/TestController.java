@@ -98,7 +98,7 @@ final class TestController extends ScriptedController {
                       List.of(),
                       0,
                       List.of(),
-                      null));
+                      null, List.of()));
       message =
           new ControlMessage.PollResponse(
               new PollReply.Accepted(

@@ -7,8 +7,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +25,9 @@ import java.util.stream.Stream;
  */
 public final class DirectoryLock implements Closeable {
   public static final String FILE_NAME = "lock";
+
+  /** A smaller difference between a file's times can come from a step of the clock. */
+  private static final long MIN_COPY_DELAY_MS = 1000;
 
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
@@ -59,14 +64,49 @@ public final class DirectoryLock implements Closeable {
   /**
    * Returns a nonzero hash of the inode number and creation time of the lock file. A restart or a
    * rename keeps it, and a file-by-file copy of {@code directory} has another. Where the file
-   * system has no creation time, the JDK gives the time of the last write, and nothing writes this
-   * file.
+   * system has no creation time, the JDK gives the time of the last write, and no process writes
+   * this file.
+   *
+   * <p>A restore into the existing directory keeps the lock file, but creates other files with
+   * earlier modification times. The latest such creation becomes the lock file's modification time,
+   * which the hash includes, so the result outlasts those files.
    */
   public static long readFingerprint(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
     long inode = (Long) Files.getAttribute(file, "unix:ino");
     var creationTime = (FileTime) Files.getAttribute(file, "creationTime");
-    return (Long.rotateLeft(inode, 32) ^ creationTime.toMillis()) | Long.MIN_VALUE;
+    long copyTimeMs = findLastCopyTimeMs(directory);
+    long modificationTimeMs = Files.getLastModifiedTime(file).toMillis();
+    if (copyTimeMs > modificationTimeMs) {
+      Files.setLastModifiedTime(file, FileTime.fromMillis(copyTimeMs));
+      modificationTimeMs = Files.getLastModifiedTime(file).toMillis();
+    }
+    // An unchanged lock file keeps the fingerprint of earlier releases.
+    long timeMs =
+        modificationTimeMs > creationTime.toMillis() + MIN_COPY_DELAY_MS
+            ? modificationTimeMs
+            : creationTime.toMillis();
+    return (Long.rotateLeft(inode, 32) ^ timeMs) | Long.MIN_VALUE;
+  }
+
+  /** Returns the latest creation time of a file that was modified well before it, or 0. */
+  private static long findLastCopyTimeMs(Path directory) throws IOException {
+    long lastTimeMs = 0;
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        try {
+          var attributes = Files.readAttributes(file, BasicFileAttributes.class);
+          long creationTimeMs = attributes.creationTime().toMillis();
+          if (attributes.isRegularFile()
+              && creationTimeMs > attributes.lastModifiedTime().toMillis() + MIN_COPY_DELAY_MS) {
+            lastTimeMs = Math.max(lastTimeMs, creationTimeMs);
+          }
+        } catch (IOException ignored) {
+          // The store deletes obsolete files in the background, and tolerates unreadable ones.
+        }
+      }
+    }
+    return lastTimeMs;
   }
 
   /**

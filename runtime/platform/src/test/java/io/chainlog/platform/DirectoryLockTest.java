@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +52,25 @@ class DirectoryLockTest {
 
     assertThat(DirectoryLock.readFingerprint(renamed)).isEqualTo(expected);
     assertThat(DirectoryLock.readFingerprint(directory)).isNotEqualTo(expected);
+  }
+
+  @Test
+  void changesFingerprintOnceAfterRestoreIntoSameDirectory() throws Exception {
+    DirectoryLock.lockDirectory(root).close();
+    long original = DirectoryLock.readFingerprint(root);
+    // The restore must follow the lock file's creation by over a second.
+    Thread.sleep(1100);
+    Path restored = Files.createFile(root.resolve("checkpoint"));
+    assertThat(DirectoryLock.readFingerprint(root)).isEqualTo(original);
+    Files.setLastModifiedTime(restored, FileTime.fromMillis(1000));
+    boolean hasCreationTime =
+        !Files.getAttribute(restored, "creationTime").equals(FileTime.fromMillis(1000));
+
+    long fingerprint = DirectoryLock.readFingerprint(root);
+    Files.delete(restored);
+
+    assertThat(fingerprint != original).isEqualTo(hasCreationTime);
+    assertThat(DirectoryLock.readFingerprint(root)).isEqualTo(fingerprint);
   }
 
   private static String lockInOtherProcess(Path directory) throws IOException {

@@ -21,9 +21,9 @@ final class ClusterIdChangeIT {
 
   @Test
   void servesHttpAfterAnAdoptionChangesTheClusterId(@TempDir Path directory) {
-    try (var cluster = LocalCluster.startCluster(createOptions(directory, 3, 1).build())) {
+    try (var cluster = LocalCluster.startCluster(createOptions(directory, 5, 1).build())) {
       LocalProcess emptyNode = cluster.getNodes().getFirst();
-      // Its bootstrap list has the empty node too.
+      // Its bootstrap list has the empty node too, and one with a catalog but no replica.
       Cli cli = Cli.createCli(cluster);
       cluster.killCluster();
       emptyNode.deleteData();

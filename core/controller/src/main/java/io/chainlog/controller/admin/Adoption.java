@@ -1,5 +1,6 @@
 package io.chainlog.controller.admin;
 
+import java.util.HashSet;
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.ClusterVersion;
@@ -85,8 +86,11 @@ public final class Adoption {
   private long knownEpoch;
   private long knownVersion;
 
-  /** The data directories that the adoption gives up. */
-  private int lostDiskCount;
+  /** The nodes whose data directories the adoption gives up. */
+  private final Set<String> lostNodeIds = new HashSet<>();
+
+  /** By log id, the catalog's {@link Catalog.EligibleNodes#nodeIndexes}, if most nodes have one. */
+  private final Map<Integer, List<Integer>> eligibleIndexes = new TreeMap<>();
 
   /** The logs that only restarted disks have. */
   private final List<String> restartedLogNames = new ArrayList<>();
@@ -101,6 +105,9 @@ public final class Adoption {
     earlierLostDisks =
         catalog.lostDisks().stream().collect(Collectors.groupingBy(Catalog.LostDisks::logId));
     nodes = observations.viewNodes(nowMs);
+    if (haveMostNodesCatalogs()) {
+      catalog.eligibleNodes().forEach(log -> eligibleIndexes.put(log.logId(), log.nodeIndexes()));
+    }
     if (!request.fromBackup() && guard.isTableUncontradicted()) {
       observations.viewChains(nowMs).forEach(view -> tableViews.put(view.getChain().logId(), view));
     }
@@ -124,6 +131,20 @@ public final class Adoption {
     return catalog.losses().stream()
         .mapToLong(Catalog.AcceptedLoss::epoch)
         .reduce(catalog.baseEpoch(), Math::max);
+  }
+
+  private boolean haveMostNodesCatalogs() {
+    Set<Long> storageIds =
+        catalog.nodes().stream()
+            .filter(node -> !node.removed())
+            .map(Catalog.Node::storageId)
+            .collect(Collectors.toSet());
+    long catalogCount =
+        observations.listObservations().stream()
+            .filter(NodeObservations.Observation::hasStamp)
+            .filter(node -> storageIds.contains(node.poll().node().identity().storageId()))
+            .count();
+    return 2 * catalogCount > storageIds.size();
   }
 
   private void recordPoll(Poll poll) {
@@ -311,13 +332,13 @@ public final class Adoption {
       NodeRecord known =
           records.put(node.getId(), node.isLive() ? node.node() : abandonNode(node.node()));
       if (!node.isLive()) {
-        lostDiskCount++;
+        lostNodeIds.add(node.getId());
         effects.add(
             "Node %s was declared lost. Entries that only lost nodes hold are given up."
                 .formatted(node.getId()));
       } else if (known != null
           && known.getIdentity().storageId() != node.getIdentity().storageId()) {
-        lostDiskCount++;
+        lostNodeIds.add(node.getId());
         effects.add(
             "Node %s has a new data directory. Entries that only its former one held are given up."
                 .formatted(node.getId()));
@@ -414,7 +435,7 @@ public final class Adoption {
             : AdoptionGaps.assessEnd(
                 topic,
                 witnesses.values(),
-                lostDiskCount,
+                countLostDisks(logId),
                 earlierLostDisks.getOrDefault(logId, List.of()));
     // After a gap every checkpoint would count as lost, but those of a backup match its logs.
     boolean keepsCheckpoints = request.fromBackup() && topic.name().equals(TopicNames.CHECKPOINTS);
@@ -474,6 +495,19 @@ public final class Adoption {
         .filter(report -> report.durablePosition().epoch() == end.epoch())
         .mapToLong(report -> Math.min(report.trimOffset(), end.offset()))
         .reduce(longest.startOffset(), Math::max);
+  }
+
+  /**
+   * Counts the lost disks on which the log may have run. By the succession rule, the newest of most
+   * catalogs names every member of its later epochs.
+   */
+  private int countLostDisks(int logId) {
+    List<Integer> indexes = eligibleIndexes.get(logId);
+    if (indexes == null) {
+      return lostNodeIds.size();
+    }
+    return (int)
+        indexes.stream().filter(index -> lostNodeIds.contains(catalog.nodes().get(index).nodeId())).count();
   }
 
   private void hideUnconfirmedEntries(

@@ -1,5 +1,7 @@
 package io.chainlog.controller.admin;
 
+import java.util.stream.IntStream;
+import io.chainlog.cluster.ArchiveSettings;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.cluster.ArchiveEnd;
@@ -50,11 +52,11 @@ public final class ArchiveRecovery {
         .formatted(log.formatName(), topic.archive().url());
   }
 
-  /** Returns the extension to the end that the reference has reported, or null. */
+  /** Returns the change that the reference's search calls for, or null. */
   public static Change.@Nullable PutLog planExtension(ChainView view, long clusterTimeMs) {
     ArchiveEnd end = view.awaitsArchive() ? view.findArchiveEnd() : null;
     if (end == null) {
-      return null;
+      return planConfirmation(view);
     }
     ArchiveSearch search = requireNonNull(view.getChain().repairs().archiveSearch());
     long endOffset = end.position().offset();
@@ -87,6 +89,55 @@ public final class ArchiveRecovery {
             .buildLog();
     String reason = "the archive has the log up to offset " + endOffset;
     return new Change.PutLog(log, new Change.Cause(Reconfiguration.Kind.FENCE, List.of(), reason));
+  }
+
+  /** Shortens a hidden suffix by the entries that the archive proves to have committed. */
+  private static Change.@Nullable PutLog planConfirmation(ChainView view) {
+    ArchiveSearch search = view.getChain().repairs().archiveSearch();
+    ArchiveEnd end = search != null && view.log().isFenced() ? view.findArchiveEnd() : null;
+    if (search == null || end == null) {
+      return null;
+    }
+    List<DataLoss> losses = view.log().dataLosses();
+    List<DataLoss> shortened =
+        losses.stream()
+            .map(
+                loss ->
+                    loss.epoch() >= search.lossEpoch()
+                            && loss.hidesSuffix(losses)
+                            && loss.resumePosition().offset() < end.confirmedOffset()
+                        ? loss.createHiddenSuffix(end.confirmedOffset())
+                        : loss)
+            .toList();
+    return shortened.equals(losses)
+        ? null
+        : new Change.PutLog(view.log().editLog().setDataLosses(shortened).buildLog(), null);
+  }
+
+  /**
+   * Returns the offset below which the reference has found the archive expired, and which the log
+   * reaches, or 0. A restore has taken its own, possibly earlier, offset from the archive.
+   */
+  public static long findExpiredOffset(ChainView view) {
+    ArchiveEnd end = view.log().isFenced() ? view.findArchiveEnd() : null;
+    if (end == null || !view.topic().archive().isWritable()) {
+      return 0;
+    }
+    return Math.min(
+        end.expiredOffset(),
+        view.awaitsArchive()
+            ? end.position().offset()
+            : view.getRegisteredMembers().getFirst().getEndPosition().offset());
+  }
+
+  /** Returns {@code topic} with an expired offset of at least {@code offset} in one log. */
+  public static TopicDescriptor raiseExpiredOffset(TopicDescriptor topic, int logIndex, long offset) {
+    ArchiveSettings archive = topic.archive();
+    return topic.withArchive(
+        archive.withExpiredOffsets(
+            IntStream.range(0, topic.logIds().size())
+                .mapToObj(index -> Math.max(archive.getExpiredOffset(index), index == logIndex ? offset : 0))
+                .toList()));
   }
 
   /** Moves the pending lost ends to {@code end}, and adds those that the archive shows. */

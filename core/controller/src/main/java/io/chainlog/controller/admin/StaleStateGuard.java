@@ -152,7 +152,7 @@ public final class StaleStateGuard {
       // A node without an id of that cluster greets clients with it, as the other nodes do.
       return new PollReply.Halted(
           needsCatalog,
-          conflict == null || poll.clusterId() == 0
+          poll.replicas().isEmpty() || poll.clusterId() == 0
               ? observations.selectClusterId()
               : state.getSettings().clusterId(),
           controllers.get().stream().map(ControllerStatus::address).toList());

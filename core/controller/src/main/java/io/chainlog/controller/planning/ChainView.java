@@ -401,8 +401,24 @@ public record ChainView(
     return log.isFenced()
         && getChain().repairs().archiveSearch() != null
         && topic.archive().isEnabled()
-        && !ArchiveEnd.NONE.equals(findArchiveEnd())
+        && !hasNoLaterArchivedEntry()
         && !hasColdStartSearchExpired();
+  }
+
+  /** Without a gap, as in the checkpoints, only its position shows what a restore has left out. */
+  private boolean hasNoLaterArchivedEntry() {
+    ArchiveEnd end = findArchiveEnd();
+    ArchiveSearch search = Objects.requireNonNull(getChain().repairs().archiveSearch());
+    return end != null
+        && (!end.isLater()
+            || (search.minOffset() == 0
+                && log.dataLosses().stream()
+                    .filter(loss -> loss.epoch() < search.lossEpoch() && loss.gapEndOffset() == 0)
+                    .anyMatch(
+                        loss ->
+                            end.position().epoch() < loss.epoch()
+                                && loss.resumePosition().isBefore(end.position())
+                                && loss.resumePosition().offset() < end.position().offset())));
   }
 
   /** No loss has ordered such a search, and an outage of the store must not stop appends. */

@@ -23,16 +23,12 @@ public final class SuccessionRule {
 
   /** Returns the nodes whose replicas the next running epoch may continue. */
   public static Set<String> listSourceIds(LogRecord log) {
-    var nodeIds = new TreeSet<>(log.isFenced() ? log.chain().holders() : log.getMemberIds());
-    log.epochs().forEach(epoch -> epoch.members().forEach(member -> nodeIds.add(member.nodeId())));
-    return nodeIds;
+    return log.listSourceIds();
   }
 
   /** Returns the nodes that can be members of a later epoch without a further catalog version. */
   public static Set<String> listEligibleIds(LogRecord log) {
-    Set<String> nodeIds = listSourceIds(log);
-    log.chain().learners().forEach(learner -> nodeIds.add(learner.nodeId()));
-    return nodeIds;
+    return log.listEligibleIds();
   }
 
   /** Returns whether a live node is eligible for the log, but not admitted yet. */

@@ -365,7 +365,23 @@ public final class ClusterState {
         settings.quotas(),
         settings.restore().minFirstOffset(),
         clusterVersion >= ClusterVersion.RELEASE_1_3 ? listLostDisks() : List.of(),
-        clusterVersion >= ClusterVersion.RELEASE_1_3 ? settings.siteOutageWaitMs() : null);
+        clusterVersion >= ClusterVersion.RELEASE_1_3 ? settings.siteOutageWaitMs() : null,
+        clusterVersion >= ClusterVersion.RELEASE_1_3 ? listEligibleNodes() : List.of());
+  }
+
+  private List<Catalog.EligibleNodes> listEligibleNodes() {
+    var indexesByNodeId = new HashMap<String, Integer>();
+    nodes.keySet().forEach(nodeId -> indexesByNodeId.put(nodeId, indexesByNodeId.size()));
+    return getLogs().stream()
+        .map(
+            log ->
+                new Catalog.EligibleNodes(
+                    log.chain().logId(),
+                    log.listEligibleIds().stream()
+                        .map(indexesByNodeId::get)
+                        .filter(Objects::nonNull)
+                        .toList()))
+        .toList();
   }
 
   private List<Catalog.LostDisks> listLostDisks() {

@@ -1,5 +1,7 @@
 package io.chainlog.controller.state;
 
+import java.util.TreeSet;
+import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
@@ -113,6 +115,20 @@ public record LogRecord(
 
   public List<String> getMemberIds() {
     return chain.members().stream().map(member -> member.identity().nodeId()).toList();
+  }
+
+  /** Returns the nodes whose replicas the next running epoch may continue. */
+  public Set<String> listSourceIds() {
+    var nodeIds = new TreeSet<>(isFenced() ? chain.holders() : getMemberIds());
+    epochs.forEach(epoch -> epoch.members().forEach(member -> nodeIds.add(member.nodeId())));
+    return nodeIds;
+  }
+
+  /** Returns the nodes that can be members of a later epoch without a further catalog version. */
+  public Set<String> listEligibleIds() {
+    Set<String> nodeIds = listSourceIds();
+    chain.learners().forEach(learner -> nodeIds.add(learner.nodeId()));
+    return nodeIds;
   }
 
   /** Returns whether any process of the node is a member or a learner. */

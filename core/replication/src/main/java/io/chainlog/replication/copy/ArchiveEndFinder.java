@@ -1,5 +1,6 @@
 package io.chainlog.replication.copy;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.ChainConfiguration;
@@ -71,7 +72,7 @@ final class ArchiveEndFinder {
     isBusy = false;
     switch (answer) {
       case ArchiveResult.Success<ArchiveEnd>(ArchiveEnd end) -> {
-        result = end;
+        result = services.table().getClusterVersion() >= ClusterVersion.RELEASE_1_3 ? end : end.withOffsets(0, 0);
         resultEpoch = query.epoch();
       }
       case ArchiveResult.Failure<ArchiveEnd> failure -> {

@@ -84,4 +84,9 @@ final class CatalogKeeper {
   CatalogRecord.@Nullable Stored findCatalog() {
     return stored;
   }
+
+  /** Returns whether the directory's cluster has ever had a log, as far as its catalog shows. */
+  boolean hasHadLog() {
+    return stored != null && stored.catalog().nextLogId() > 0;
+  }
 }

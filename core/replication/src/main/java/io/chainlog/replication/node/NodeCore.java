@@ -279,7 +279,7 @@ public final class NodeCore {
    */
   public long getClusterId() {
     return (replicas.isEmpty()
-            ? leaderHalted && store.getClusterId() != 0 && !getTable().hasHadLog()
+            ? leaderHalted && store.getClusterId() != 0 && !catalogKeeper.hasHadLog()
             : store.getClusterId() == 0)
         ? haltedClusterId
         : store.getClusterId();

@@ -17,4 +17,8 @@ public record EndQuery(
     EpochHistory history,
     long committedEntryOffset,
     long commitOffset,
-    long endOffset) {}
+    long endOffset) {
+  public EndQuery omitUncommittedSuffix() {
+    return new EndQuery(search, epoch, startOffset, history, committedEntryOffset, commitOffset, commitOffset);
+  }
+}

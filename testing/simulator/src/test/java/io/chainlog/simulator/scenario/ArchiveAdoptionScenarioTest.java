@@ -1,5 +1,9 @@
 package io.chainlog.simulator.scenario;
 
+import java.util.ArrayList;
+import io.chainlog.protocol.Response;
+import io.chainlog.cluster.admin.AdminResponse;
+import org.junit.jupiter.api.RepetitionInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.OffsetRange;
@@ -75,6 +79,41 @@ class ArchiveAdoptionScenarioTest extends ArchivedScenario {
     }
     cluster.getConsensus().rollBackLog(commandCount);
     cluster.getNodes().forEach(SimulatedNode::startProcess);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void learnsOfAnExpiryAfterTheBackup(RepetitionInfo repetition) {
+    List<MemoryDirectory> earlierBackups = copyDisks();
+    archiveEntries(10);
+    runFor(5);
+    archiveAndTrim(10);
+    boolean isBackupComplete = repetition.getCurrentRepetition() % 2 == 0;
+    List<MemoryDirectory> backups = isBackupComplete ? copyDisks() : earlierBackups;
+    runFor(1_000);
+    archive.expireEntries(
+        log.getEntry(13).batch().getTimestampMs(),
+        request -> sendAdminRequest(request) instanceof AdminResponse.Result);
+    operator.expectBackup();
+
+    adoptDisks(backups);
+    assertRecovery();
+
+    var range = (Response.OffsetRange) waitForResponse(queryOffsetRange(getMembers().getFirst()));
+    assertThat(range.startOffset()).isEqualTo(13);
+  }
+
+  /** Only the archive shows that the last entry of the one backup has committed. */
+  @RepeatedTest(SEED_COUNT)
+  void hidesNoEntryThatTheArchiveHas() {
+    List<MemoryDirectory> backups = new ArrayList<>(copyDisks());
+    appendEntries(1);
+    backups.set(cluster.getNodes().indexOf(nodeA), nodeA.getDirectory().copySyncedState());
+    archiveEntries(0);
+    operator.expectBackup();
+
+    adoptDisks(backups);
+
+    assertResumption();
   }
 
   @RepeatedTest(SEED_COUNT)

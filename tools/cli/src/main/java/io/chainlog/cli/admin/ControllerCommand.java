@@ -94,6 +94,9 @@ public final class ControllerCommand {
             isFromBackup,
             hasCurrentDisks),
         output);
+    if (isFromBackup && !change.isPreview()) {
+      OmittedTopics.printWarnings(connection.connectAdmin());
+    }
   }
 
   @Command(
