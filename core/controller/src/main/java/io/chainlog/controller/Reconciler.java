@@ -339,8 +339,10 @@ final class Reconciler {
     int logIndex = view.log().index();
     if (expiredOffset > view.topic().archive().getExpiredOffset(logIndex)) {
       TopicDescriptor topic = raisedTopics.getOrDefault(view.topic().name(), view.topic());
-      raisedTopics.put(topic.name(), ArchiveRecovery.raiseExpiredOffset(topic, logIndex, expiredOffset));
-      return new Change.PutLog(view.log().editLog().raiseTrimOffset(expiredOffset).buildLog(), null);
+      raisedTopics.put(
+          topic.name(), ArchiveRecovery.raiseExpiredOffset(topic, logIndex, expiredOffset));
+      return new Change.PutLog(
+          view.log().editLog().raiseTrimOffset(expiredOffset).buildLog(), null);
     }
     Change.PutLog extension = ArchiveRecovery.planExtension(view, clock.getTimeMs(nowMs));
     if (extension != null) {

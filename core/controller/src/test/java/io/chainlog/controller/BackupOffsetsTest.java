@@ -1,16 +1,16 @@
 package io.chainlog.controller;
 
-import io.chainlog.cluster.TopicDescriptor;
-import io.chainlog.cluster.admin.RestoredTopic;
-import io.chainlog.cluster.ArchiveEnd;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.RestoredTopic;
 import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.StateCodec;
 import io.chainlog.protocol.TopicNames;

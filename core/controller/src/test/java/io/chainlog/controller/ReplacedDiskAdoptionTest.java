@@ -87,7 +87,10 @@ class ReplacedDiskAdoptionTest {
     assertThat(previewAdoption()).doesNotContain("gap");
   }
 
-  /** The lost fourth member may have continued the log with another lost node, as too few catalogs are left to deny. */
+  /**
+   * The lost fourth member may have continued the log with another lost node, as too few catalogs
+   * are left to deny.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void leavesGapUnlessEveryMemberOfTheLastEpochStillRuns(boolean hasFourthMember) {

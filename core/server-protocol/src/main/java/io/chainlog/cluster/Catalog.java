@@ -30,7 +30,7 @@ public record Catalog(
     @SinceVersion(ClusterVersion.RELEASE_1_2) long minFirstOffset,
     @SinceVersion(ClusterVersion.RELEASE_1_3) List<LostDisks> lostDisks,
     @SinceVersion(ClusterVersion.RELEASE_1_3) @Nullable Long siteOutageWaitMs,
- @SinceVersion(ClusterVersion.RELEASE_1_3) List<EligibleNodes> eligibleNodes) {
+    @SinceVersion(ClusterVersion.RELEASE_1_3) List<EligibleNodes> eligibleNodes) {
 
   public int getClusterVersion() {
     return ClusterVersion.decodeField(clusterVersion);

@@ -253,7 +253,8 @@ final class CheckpointRebuildTest {
             List.of(),
             0,
             List.of(),
-            null, List.of());
+            null,
+            List.of());
     Files.write(
         directory.resolve(CatalogRecord.FILE_NAME),
         CatalogRecord.encodeRecord(

@@ -98,7 +98,8 @@ final class TestController extends ScriptedController {
                       List.of(),
                       0,
                       List.of(),
-                      null, List.of()));
+                      null,
+                      List.of()));
       message =
           new ControlMessage.PollResponse(
               new PollReply.Accepted(

@@ -194,12 +194,19 @@ public final class ArchiveReader implements ArchiveSource {
         callback);
   }
 
-  private static ArchiveEnd searchEnd(ObjectStore store, LogLocation location, long historyId, EndQuery query) {
+  private static ArchiveEnd searchEnd(
+      ObjectStore store, LogLocation location, long historyId, EndQuery query) {
     ArchiveEnd end = ArchiveEnds.findContinuation(store, location, historyId, query);
     long confirmedOffset = 0;
-    if (!end.isLater() && query.search().minOffset() == 0 && query.commitOffset() < query.endOffset()) {
-      ArchiveEnd inSuffix = ArchiveEnds.findContinuation(store, location, historyId, query.omitUncommittedSuffix());
-      confirmedOffset = inSuffix.isLater() ? query.history().findCommonOffset(inSuffix.position(), query.endOffset()) : 0;
+    if (!end.isLater()
+        && query.search().minOffset() == 0
+        && query.commitOffset() < query.endOffset()) {
+      ArchiveEnd inSuffix =
+          ArchiveEnds.findContinuation(store, location, historyId, query.omitUncommittedSuffix());
+      confirmedOffset =
+          inSuffix.isLater()
+              ? query.history().findCommonOffset(inSuffix.position(), query.endOffset())
+              : 0;
     }
     return end.withOffsets(ExpiryMarkers.readExpiredOffset(store, location), confirmedOffset);
   }

@@ -1,6 +1,5 @@
 package io.chainlog.controller.admin;
 
-import java.util.HashSet;
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.ClusterVersion;
@@ -29,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -507,7 +507,9 @@ public final class Adoption {
       return lostNodeIds.size();
     }
     return (int)
-        indexes.stream().filter(index -> lostNodeIds.contains(catalog.nodes().get(index).nodeId())).count();
+        indexes.stream()
+            .filter(index -> lostNodeIds.contains(catalog.nodes().get(index).nodeId()))
+            .count();
   }
 
   private void hideUnconfirmedEntries(

@@ -1,11 +1,10 @@
 package io.chainlog.controller.admin;
 
-import java.util.stream.IntStream;
-import io.chainlog.cluster.ArchiveSettings;
 import static java.util.Objects.requireNonNull;
 
 import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.ArchiveSearch;
+import io.chainlog.cluster.ArchiveSettings;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
@@ -23,6 +22,7 @@ import io.chainlog.controller.state.LogRecord;
 import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,12 +131,15 @@ public final class ArchiveRecovery {
   }
 
   /** Returns {@code topic} with an expired offset of at least {@code offset} in one log. */
-  public static TopicDescriptor raiseExpiredOffset(TopicDescriptor topic, int logIndex, long offset) {
+  public static TopicDescriptor raiseExpiredOffset(
+      TopicDescriptor topic, int logIndex, long offset) {
     ArchiveSettings archive = topic.archive();
     return topic.withArchive(
         archive.withExpiredOffsets(
             IntStream.range(0, topic.logIds().size())
-                .mapToObj(index -> Math.max(archive.getExpiredOffset(index), index == logIndex ? offset : 0))
+                .mapToObj(
+                    index ->
+                        Math.max(archive.getExpiredOffset(index), index == logIndex ? offset : 0))
                 .toList()));
   }
 

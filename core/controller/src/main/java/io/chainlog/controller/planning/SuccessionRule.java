@@ -6,7 +6,6 @@ import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**

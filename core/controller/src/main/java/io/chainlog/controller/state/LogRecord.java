@@ -1,7 +1,5 @@
 package io.chainlog.controller.state;
 
-import java.util.TreeSet;
-import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
@@ -12,6 +10,8 @@ import io.chainlog.cluster.RepairOrders;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**

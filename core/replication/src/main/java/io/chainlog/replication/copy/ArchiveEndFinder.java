@@ -1,9 +1,9 @@
 package io.chainlog.replication.copy;
 
-import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.archive.ArchiveResult;
@@ -72,7 +72,10 @@ final class ArchiveEndFinder {
     isBusy = false;
     switch (answer) {
       case ArchiveResult.Success<ArchiveEnd>(ArchiveEnd end) -> {
-        result = services.table().getClusterVersion() >= ClusterVersion.RELEASE_1_3 ? end : end.withOffsets(0, 0);
+        result =
+            services.table().getClusterVersion() >= ClusterVersion.RELEASE_1_3
+                ? end
+                : end.withOffsets(0, 0);
         resultEpoch = query.epoch();
       }
       case ArchiveResult.Failure<ArchiveEnd> failure -> {

@@ -19,6 +19,7 @@ public record EndQuery(
     long commitOffset,
     long endOffset) {
   public EndQuery omitUncommittedSuffix() {
-    return new EndQuery(search, epoch, startOffset, history, committedEntryOffset, commitOffset, commitOffset);
+    return new EndQuery(
+        search, epoch, startOffset, history, committedEntryOffset, commitOffset, commitOffset);
   }
 }

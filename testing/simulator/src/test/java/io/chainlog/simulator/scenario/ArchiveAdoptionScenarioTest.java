@@ -1,21 +1,21 @@
 package io.chainlog.simulator.scenario;
 
-import java.util.ArrayList;
-import io.chainlog.protocol.Response;
-import io.chainlog.cluster.admin.AdminResponse;
-import org.junit.jupiter.api.RepetitionInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetReservation;
+import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.controller.planning.OffsetLimit;
+import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.CommittedEntry;
 import io.chainlog.storage.memory.MemoryDirectory;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 
 /** An adoption finds replicas that are shorter than the archive. */
 class ArchiveAdoptionScenarioTest extends ArchivedScenario {

@@ -6,10 +6,10 @@ import io.chainlog.archiver.ObjectStores;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
-import java.util.List;
-import java.util.TreeSet;
 import io.chainlog.launcher.AdminClient;
 import io.chainlog.protocol.TopicNames;
+import java.util.List;
+import java.util.TreeSet;
 
 /** Names the archived topics that an adopted backup lacks. The controllers cannot read a store. */
 final class OmittedTopics {
