@@ -21,12 +21,17 @@ import io.chainlog.archive.read.SnapshotRestorePlanner;
 import io.chainlog.archive.store.MemoryObjectStore;
 import io.chainlog.archive.upload.LogExpiry;
 import io.chainlog.archive.upload.UploadJob;
+import io.chainlog.client.snapshot.SnapshotManifest;
+import io.chainlog.client.snapshot.SnapshotPage;
 import io.chainlog.cluster.ArchiveSettings;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.archive.ArchivedIds;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.TopicNames;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -170,7 +175,8 @@ class ArchiveRestoreTest extends ArchiveFixture {
 
     for (long untilMs : List.of(log.batches.get(5).getTimestampMs(), Long.MAX_VALUE)) {
       var planner =
-          new SnapshotRestorePlanner(openLog(), RestorePlanner.planLog(openLog(), untilMs), 0);
+          new SnapshotRestorePlanner(
+              openLog(), RestorePlanner.planLog(openLog(), untilMs), log.createJob().topic());
       assertThatThrownBy(() -> planner.planLog(null, untilMs))
           .hasMessageContaining("below offset=30");
     }
@@ -295,6 +301,45 @@ class ArchiveRestoreTest extends ArchiveFixture {
     }
 
     assertThat(LogIdMarkers.readHighestLogId(store)).isEqualTo(16_387);
+  }
+
+  @Test
+  void endsTheCheckpointsBeforeAnOmittedEntryDespiteClockSkew() {
+    log.appendBatches(2);
+    log.uploadAll(store);
+    long timeMs = log.batches.getFirst().getTimestampMs();
+
+    assertThat(List.of(timeMs - 5000, timeMs - 500, timeMs, timeMs + 11))
+        .map(untilMs -> RestorePlanner.findCheckpointUntilMs(openLog(), untilMs))
+        .containsExactly(timeMs - 5000, timeMs - 2000, timeMs - 2000, timeMs + 11);
+  }
+
+  @Test
+  void restoresNoSnapshotThatWasMadeAfterTheTime() {
+    log.appendBatches(3);
+    log.uploadAll(store);
+    long untilMs = log.batches.getLast().getTimestampMs() + 1;
+    var snapshots = new ModelLog();
+    snapshots.topicName = TopicNames.formatSnapshotTopic(log.topicName);
+    for (int offset = 0; offset < 2; offset++) {
+      var manifest = new SnapshotManifest(offset, offset, 8, 0, untilMs - 1 + offset, 0, 0, false);
+      var page =
+          new SnapshotPage(
+              manifest, SnapshotPage.Bounds.NONE, SnapshotPage.NO_RECORD, ByteBuffer.allocate(0));
+      var batch = new ByteArrayOutputStream();
+      batch.writeBytes(new byte[RecordBatch.HEADER_BYTES]);
+      batch.writeBytes(page.encodeEntry(offset, 1));
+      snapshots.batches.add(
+          RecordBatch.sealBatch(batch.toByteArray(), 1, 1, offset, manifest.timeMs()));
+    }
+    snapshots.uploadAll(store);
+
+    var planner =
+        new SnapshotRestorePlanner(
+            openLog(), RestorePlanner.planLog(openLog(), untilMs), log.createJob().topic());
+    ArchivedLog archive = ArchivedLog.openHistory(store, snapshots.createJob().getLocation(), 1);
+    assertThat(planner.planLog(archive, untilMs).end().offset()).isEqualTo(1);
+    assertThat(planner.planLog(archive, Long.MAX_VALUE).end().offset()).isEqualTo(2);
   }
 
   private long expireEntries(long beforeMs) {

@@ -3,6 +3,7 @@ package io.chainlog.archive.read;
 import io.chainlog.archive.format.ArchiveObject;
 import io.chainlog.client.LogEntry;
 import io.chainlog.cluster.ArchiveEnd;
+import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
@@ -29,6 +30,18 @@ public final class RestorePlanner {
     List<OffsetRange> hiddenRanges =
         later == null ? List.of() : OffsetRanges.createRanges(later.getOffset(), Long.MAX_VALUE);
     return planEnd(log, ArchiveEnds.findEnd(log, hiddenRanges));
+  }
+
+  /**
+   * Returns the time before which no checkpoint was saved after an entry of {@code log} that a
+   * restore to {@code untilMs} omits. The clocks of their heads can be wrong in opposite
+   * directions.
+   */
+  public static long findCheckpointUntilMs(ArchivedLog log, long untilMs) {
+    LogEntry omitted = untilMs == Long.MAX_VALUE ? null : findFirstEntry(log, untilMs);
+    return omitted == null
+        ? untilMs
+        : Math.clamp(omitted.getTimestampMs() - 2 * ClusterTime.MAX_SKEW_MS, 1, untilMs);
   }
 
   /**

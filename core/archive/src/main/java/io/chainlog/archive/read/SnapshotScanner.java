@@ -7,6 +7,7 @@ import io.chainlog.client.snapshot.RecordAssembler;
 import io.chainlog.client.snapshot.SnapshotManifest;
 import io.chainlog.client.snapshot.SnapshotPage;
 import io.chainlog.client.snapshot.SnapshotRecord;
+import io.chainlog.cluster.TopicDescriptor;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +32,12 @@ public final class SnapshotScanner implements ArchiveScanner.Visitor {
    * Returns false if the visitor has ended the scan.
    *
    * @param snapshots null if the snapshot log has no history
-   * @param firstOffset that of the topic
    * @throws IllegalArgumentException if the archive has no snapshot with those entries
    */
-  public boolean scanEntries(@Nullable ArchivedLog snapshots, long firstOffset, Executor executor) {
+  public boolean scanEntries(
+      @Nullable ArchivedLog snapshots, TopicDescriptor topic, Executor executor) {
     var planner =
-        new SnapshotRestorePlanner(log, RestorePlanner.planLog(log, Long.MAX_VALUE), firstOffset);
+        new SnapshotRestorePlanner(log, RestorePlanner.planLog(log, Long.MAX_VALUE), topic);
     long endOffset = planner.planLog(snapshots, Long.MAX_VALUE).end().offset();
     if (snapshots != null && endOffset > 0) {
       LogEntry last = RestorePlanner.readEntry(snapshots, endOffset - 1);
@@ -47,7 +48,8 @@ public final class SnapshotScanner implements ArchiveScanner.Visitor {
       }
     }
     if (!isStopped && manifest.endOffset() < log.getStartOffset()) {
-      visitor.visitGap(Math.max(firstOffset, manifest.endOffset()), log.getStartOffset());
+      visitor.visitGap(
+          Math.max(topic.getFirstOffset(), manifest.endOffset()), log.getStartOffset());
     }
     return !isStopped;
   }

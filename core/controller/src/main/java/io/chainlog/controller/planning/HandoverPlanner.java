@@ -76,6 +76,8 @@ final class HandoverPlanner {
     boolean canAdmit =
         !isBlockedByRepair(health.getView(), head)
             && health.getWorkingMembers().stream()
+                .anyMatch(member -> member.node().hasClusterTime())
+            && health.getWorkingMembers().stream()
                 .allMatch(
                     member -> member.node().hasMajorityContact() && !member.node().isDiskFull());
     if (faultReport == HeadFaultReport.UNREACHABLE && canAdmit) {

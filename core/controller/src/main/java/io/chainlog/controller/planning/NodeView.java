@@ -161,10 +161,12 @@ public record NodeView(
   }
 
   public boolean acceptsHeadRole() {
-    // A head without the cluster time admits no appends, and a steady clock implies that time.
-    return acceptsPlannedRole()
-        && !health.headBackoffActive()
-        && (!timePending || (poll != null && poll.clockSteady()));
+    return acceptsPlannedRole() && !health.headBackoffActive() && hasClusterTime();
+  }
+
+  /** A head without the cluster time admits no appends, and a steady clock implies that time. */
+  boolean hasClusterTime() {
+    return !timePending || (poll != null && poll.clockSteady());
   }
 
   public boolean hasMajorityContact() {

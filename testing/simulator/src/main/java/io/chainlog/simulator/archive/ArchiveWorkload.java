@@ -161,9 +161,7 @@ public final class ArchiveWorkload implements AutoCloseable {
     for (int index = 0; index < compactedLogs.size(); index++) {
       RestoredTopic.RestoredLog log =
           new SnapshotRestorePlanner(
-                  selectHistory(compacted, index),
-                  compactedLogs.get(index),
-                  compacted.getFirstOffset())
+                  selectHistory(compacted, index), compactedLogs.get(index), compacted)
               .planLog(selectHistory(topic, index), untilMs);
       logs.add(log);
       cluster

@@ -131,13 +131,22 @@ final class ArchiveRestoreCommand {
   void restoreCluster(List<String> urls, ConnectionOptions connection) throws InterruptedException {
     List<ObjectStore> stores = urls.stream().map(ObjectStores::openStore).toList();
     var plans = new ArrayList<PlannedTopic>();
-    for (String name : listNames(stores)) {
-      PlannedTopic plan = planTopic(selectSource(stores, name), null);
+    Set<String> names = listNames(stores);
+    boolean hasCheckpoints = names.remove(TopicNames.CHECKPOINTS);
+    long checkpointUntilMs = getUntilMs();
+    for (String name : names) {
+      PlannedTopic plan = planTopic(selectSource(stores, name), null, getUntilMs());
       plans.add(plan);
+      checkpointUntilMs = Math.min(checkpointUntilMs, findCheckpointUntilMs(plan));
       // The controllers refuse a compacted topic without its snapshots.
       if (plan.source().topic().config().isCompacted()) {
-        plan.source().findSnapshots().ifPresent(source -> plans.add(planTopic(source, plan)));
+        plan.source()
+            .findSnapshots()
+            .ifPresent(source -> plans.add(planTopic(source, plan, getUntilMs())));
       }
+    }
+    if (hasCheckpoints) {
+      plans.add(planTopic(selectSource(stores, TopicNames.CHECKPOINTS), null, checkpointUntilMs));
     }
     for (long topicId : topicIds) {
       if (plans.stream().noneMatch(plan -> plan.source().topic().topicId() == topicId)) {
@@ -159,6 +168,14 @@ final class ArchiveRestoreCommand {
       waitUntilActive(connection);
       printCompletion(listPositionsPastEnd(connection, topics));
     }
+  }
+
+  private long findCheckpointUntilMs(PlannedTopic plan) {
+    return plan.logs().parallelStream()
+        .map(PlannedLog::archive)
+        .filter(Objects::nonNull)
+        .mapToLong(archive -> RestorePlanner.findCheckpointUntilMs(archive, getUntilMs()))
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   private long getUntilMs() {
@@ -221,12 +238,14 @@ final class ArchiveRestoreCommand {
   }
 
   /** {@code compacted} is null unless {@code source} has its snapshots. */
-  private PlannedTopic planTopic(RestoreSource source, @Nullable PlannedTopic compacted) {
+  private PlannedTopic planTopic(
+      RestoreSource source, @Nullable PlannedTopic compacted, long untilMs) {
     long endHash = ArchiveGrowth.hashEnds(source.store(), source.topic());
     var logs = new ArrayList<PlannedLog>();
     new OrderedPrefetcher<>(
             IntStream.range(0, source.topic().logIds().size())
-                .<Supplier<PlannedLog>>mapToObj(index -> () -> planLog(source, index, compacted))
+                .<Supplier<PlannedLog>>mapToObj(
+                    index -> () -> planLog(source, index, compacted, untilMs))
                 .iterator(),
             executor,
             THREAD_COUNT)
@@ -235,7 +254,8 @@ final class ArchiveRestoreCommand {
     return new PlannedTopic(source, endHash, logs);
   }
 
-  private PlannedLog planLog(RestoreSource source, int index, @Nullable PlannedTopic compacted) {
+  private PlannedLog planLog(
+      RestoreSource source, int index, @Nullable PlannedTopic compacted, long untilMs) {
     LogLocation location = source.locateLog(index);
     ArchivedLog archive =
         HistorySelector.hasHistory(source.store(), location)
@@ -249,7 +269,7 @@ final class ArchiveRestoreCommand {
       if (compacted != null) {
         log = planSnapshotLog(archive, compacted, index);
       } else if (archive != null) {
-        log = RestorePlanner.planLog(archive, getUntilMs());
+        log = RestorePlanner.planLog(archive, untilMs);
         if (isOfCheckpoints) {
           RestorePlanner.checkCheckpoints(archive, log, source.topic().getFirstOffset());
         }
@@ -259,7 +279,7 @@ final class ArchiveRestoreCommand {
           e.getMessage() + "; repair it, or give up its entries with an earlier --until");
     } catch (IllegalArgumentException e) {
       throw new CommandException(
-          e.getMessage() + (endTime == null ? "; " : "; choose a later --until, or ") + omission);
+          e.getMessage() + (endTime == null ? "; " : "; choose another --until, or ") + omission);
     }
     long lastOffset = log.end().offset() - 1;
     return new PlannedLog(
@@ -275,8 +295,7 @@ final class ArchiveRestoreCommand {
     PlannedLog plan = compacted.logs().get(index);
     return plan.archive() == null
         ? RestorePlanner.ABSENT_LOG
-        : new SnapshotRestorePlanner(
-                plan.archive(), plan.log(), compacted.source().topic().getFirstOffset())
+        : new SnapshotRestorePlanner(plan.archive(), plan.log(), compacted.source().topic())
             .planLog(snapshots, getUntilMs());
   }
 

@@ -100,8 +100,7 @@ final class ArchivePrinter implements ArchiveScanner.Visitor {
             .map(snapshotLog -> archive.openLog(log.getStore(), snapshotLog))
             .orElse(null);
     try {
-      return new SnapshotScanner(log, range, this)
-          .scanEntries(snapshots, topic.getFirstOffset(), executor);
+      return new SnapshotScanner(log, range, this).scanEntries(snapshots, topic, executor);
     } catch (IllegalArgumentException e) {
       throw new CommandException(
           "%s; read the later entries with --log %d --from %d"
