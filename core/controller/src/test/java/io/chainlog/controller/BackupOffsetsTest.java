@@ -299,7 +299,7 @@ class BackupOffsetsTest {
     var log = new RestoredTopic.RestoredLog(7, 0, 0, LogPosition.ZERO, 1);
     restored.sendAdmin(
         new AdminRequest.RestoreArchive(
-            List.of(new RestoredTopic("s3://bucket/production", topic, List.of(log))), false));
+            List.of(new RestoredTopic("s3://bucket/production", topic, List.of(log))), false, 0));
     restored.waitUntilWhole(10_000);
     restored.sendAdmin(new AdminRequest.ResumeArchive(false));
     restored.runFor(1000);
