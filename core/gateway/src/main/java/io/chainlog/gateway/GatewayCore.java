@@ -5,6 +5,7 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
+import io.chainlog.protocol.RequestRules;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendRefusals;
 import io.chainlog.replication.AppendView;
@@ -212,7 +213,12 @@ public final class GatewayCore {
 
   private void handleLogRequest(ClientConnection device, Request.LogRequest request) {
     int correlationId = request.correlationId();
-    if (table.findChain(request.logId()) == null) {
+    // A member would refuse it too, but until then the gateway would hold its oversized fields.
+    String violation = RequestRules.findViolation(request);
+    if (violation != null) {
+      device.sendResponse(
+          new Response.Refused(correlationId, ErrorCode.INVALID_ARGUMENT, violation, null));
+    } else if (table.findChain(request.logId()) == null) {
       refuseAbsentLog(device, correlationId, request.logId());
     } else if (request instanceof Request.WatchRoute poll) {
       announcer.handlePoll(device, poll);

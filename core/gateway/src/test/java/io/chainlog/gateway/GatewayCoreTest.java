@@ -3,6 +3,7 @@ package io.chainlog.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.replication.AppendLoad;
@@ -238,5 +239,14 @@ class GatewayCoreTest {
             clientId.getBytes(StandardCharsets.UTF_8), ++appendCount, new byte[payloadBytes]);
     cluster.core.handleRequest(
         sender, new Request.Append(appendCount, logId, Request.NO_REQUEST_ID, entry));
+  }
+
+  @Test
+  void holdsNoLookupWithAnOversizedClientId() {
+    cluster.core.handleRequest(device, new Request.FindRequest(1, 0, "x".repeat(16 << 10), 1));
+
+    assertThat(device.failures)
+        .extracting(response -> ((Response.Refused) response).code())
+        .containsExactly(ErrorCode.INVALID_ARGUMENT);
   }
 }

@@ -57,6 +57,7 @@ final class CredentialLink {
   private @Nullable KeyInquiry inquiry;
   private long inquiryStartNanos;
   private int missingAnswerCount;
+  private @Nullable RevocationWitness revocationWitness;
 
   /** All methods run on {@code loop}, which owns {@code table}. */
   CredentialLink(ClientPort port, NodeLoop loop, ChainTable table, RemoteCredentials credentials) {
@@ -74,6 +75,7 @@ final class CredentialLink {
     loop.schedule(TICK_NANOS, this::handleTick);
     if (++tickCount % TICKS_PER_EXPIRY == 0) {
       credentials.removeExpiredTokens();
+      checkRevocations();
     }
     if (verifier == null || !verifier.isOpen()) {
       connectNextNode();
@@ -90,6 +92,37 @@ final class CredentialLink {
             || witnesses.stream().noneMatch(VerifierConnection::isOpen))) {
       finishInquiry(inquiry);
     }
+  }
+
+  /** A node that has a revocation which the verifier lacks becomes the verifier. */
+  private void checkRevocations() {
+    List<NodeDescriptor> nodes = table.listContactNodes();
+    List<String> nodeIds = nodes.stream().map(node -> node.identity().nodeId()).toList();
+    RevocationWitness witness = revocationWitness;
+    if (witness == null) {
+      if (nodes.size() > 1) {
+        int distance = ThreadLocalRandom.current().nextInt(1, nodes.size());
+        int index = (nodeIds.indexOf(verifierNodeId) + distance) % nodes.size();
+        revocationWitness = new RevocationWitness(port, loop, nodes.get(index));
+      }
+      return;
+    }
+    int witnessIndex = nodeIds.indexOf(witness.getNodeId());
+    if (witnessIndex >= 0
+        && witness.isResponsive()
+        && !witness.getNodeId().equals(verifierNodeId)) {
+      if (!witness.checkTokens(credentials)) {
+        return;
+      }
+      LOGGER.warn(
+          "Node {} accepts a credential that node {} has revoked; check its revoked-credentials",
+          verifierNodeId,
+          witness.getNodeId());
+      nodeIndex = witnessIndex;
+      connectNextNode();
+    }
+    witness.closeConnection();
+    revocationWitness = null;
   }
 
   private void connectNextNode() {

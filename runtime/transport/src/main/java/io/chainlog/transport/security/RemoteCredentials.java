@@ -91,6 +91,12 @@ public final class RemoteCredentials {
     return state == null ? null : state.token;
   }
 
+  public synchronized Set<String> listAcceptedTokens() {
+    var tokens = new HashSet<>(states.keySet());
+    unverifiedStates.forEach(state -> tokens.remove(state.token));
+    return tokens;
+  }
+
   /** Forgets unused tokens, and ends the waits that have timed out. */
   public void removeExpiredTokens() {
     listRemovedStates().forEach(state -> state.firstVerdict.complete(true));

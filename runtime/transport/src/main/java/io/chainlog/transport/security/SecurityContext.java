@@ -109,7 +109,8 @@ public final class SecurityContext implements AutoCloseable {
 
   /** For a library with its own TLS: trusts any member certificate, whatever its host names. */
   public X509ExtendedTrustManager createTrustManager() {
-    return new ReloadingTrustManager(() -> Objects.requireNonNull(member).getTls().trustManager);
+    return new ReloadingTrustManager(
+        () -> Objects.requireNonNull(member).getTls().trustManager, /* preventsResumption= */ true);
   }
 
   public void addPublicServerTls(Channel channel) {

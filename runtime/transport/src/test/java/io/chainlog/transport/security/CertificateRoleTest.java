@@ -56,11 +56,17 @@ class CertificateRoleTest {
 
   @Test
   void keepsTheScopeOfAGatewayThroughARenewal() throws IOException {
-    var scope = new GatewayScope(Set.of(Permissions.Action.APPEND), List.of("Events", "scans-*"));
+    var scope =
+        new GatewayScope(
+            Set.of(Permissions.Action.APPEND), List.of("Events", "scans-*"), "truck-*");
     authority.writeDirectory(gatewayDirectory, scope, HOSTS, VALIDITY);
     authority.writeDirectory(gatewayDirectory, CertificateRole.GATEWAY, HOSTS, VALIDITY);
 
     assertThat(ClusterAuthority.readGatewayScope(gatewayDirectory)).isEqualTo(scope);
+    Permissions permissions =
+        ClusterAuthority.readGatewayScope(gatewayDirectory).createPermissions();
+    assertThat(permissions.coversClientId("truck-7")).isTrue();
+    assertThat(permissions.coversClientId("billing")).isFalse();
   }
 
   @Test

@@ -46,6 +46,13 @@ public final class CertificateCommand {
         description =
             "Limits the gateway to these names, or prefixes that end in *. A renewal keeps the limit.")
     List<String> topicPatterns = new ArrayList<>();
+
+    @Option(
+        names = "--client-id",
+        paramLabel = "ID",
+        description =
+            "Limits the gateway's appends to this client id, or prefix that ends in *. A renewal keeps the limit.")
+    @Nullable String clientIdPattern;
   }
 
   @Command(
@@ -85,7 +92,8 @@ public final class CertificateCommand {
         gateway == null || !gateway.isSelected
             ? null
             : ClusterAuthority.readGatewayScope(memberDirectory)
-                .replaceValues(gateway.actions, gateway.topicPatterns);
+                .replaceValues(gateway.actions, gateway.topicPatterns)
+                .replaceClientIds(gateway.clientIdPattern);
     boolean isNewAuthority =
         !Files.exists(authorityDirectory.resolve(SecurityFiles.CA_CERTIFICATE));
     ClusterAuthority authority = ClusterAuthority.createOrOpenAuthority(authorityDirectory);
