@@ -92,7 +92,7 @@ it cannot: the head keeps a connection's order. It can on a connection that the 
 | `DeclareStream`: the head's epoch and the replaced connections, once for each connection and head | Chosen. One frame of 29 bytes without a response; an append costs the head two comparisons. Not measured. |
 
 An append is valid only in the term that contains its declared epoch. The lower bound stops the delayed attempt. The upper bound stops the
-later append from entering a stale head before the term in which the delayed one is still valid. That bound ends 4 s after the declaration,
+later append from entering a stale head before the term in which the delayed one is still valid. That bound ends when the table is confirmed 3 s after the declaration,
 or a client that outlives a restore to lower epochs could never append again.
 
 A wrong guess: that a head's pipeline spans one term. It survives epochs that the node never saw, so its held appends are now redirected then.

@@ -1,10 +1,10 @@
 package io.chainlog.replication;
 
 import io.chainlog.protocol.Request;
-import io.chainlog.protocol.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DeclaredEpochs {
   /**
-   * A head admits only while a controller majority has confirmed its table within 3 s, so after
-   * this time it knows every epoch that existed. A higher one is from before a restore.
+   * A table that a controller majority has confirmed this long after a declaration has every epoch
+   * that existed then, and the head has its role. A higher one is from before a restore.
    */
-  private static final long EPOCH_PROPAGATION_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long EPOCH_PROPAGATION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private record Declaration(int logId, long epoch, long arrivalNanos) {}
 
@@ -42,8 +42,13 @@ public final class DeclaredEpochs {
     }
   }
 
-  /** Returns whether a head of the epochs {@code [firstEpoch, lastEpoch]} may take an append. */
-  public boolean allowsAppend(int logId, long firstEpoch, long lastEpoch, Scheduler scheduler) {
+  /**
+   * Returns whether a head of the epochs {@code [firstEpoch, lastEpoch]} may take an append.
+   *
+   * @param tableConfirmationNanos the send time of the last poll that confirmed the node's table
+   */
+  public boolean allowsAppend(
+      int logId, long firstEpoch, long lastEpoch, LongSupplier tableConfirmationNanos) {
     if (declarationsByLogId == null) {
       return true;
     }
@@ -53,6 +58,7 @@ public final class DeclaredEpochs {
     return lastUsed != null
         && lastUsed.epoch() >= firstEpoch
         && (lastUsed.epoch() <= lastEpoch
-            || scheduler.getMonotonicNanos() - lastUsed.arrivalNanos() > EPOCH_PROPAGATION_NANOS);
+            || tableConfirmationNanos.getAsLong() - lastUsed.arrivalNanos()
+                > EPOCH_PROPAGATION_NANOS);
   }
 }

@@ -111,7 +111,11 @@ public final class AppendPipeline {
     if (!append.isGroup()
         && !connection
             .getDeclaredEpochs()
-            .allowsAppend(append.getLogId(), firstEpoch, role.getEpoch(), services.scheduler())) {
+            .allowsAppend(
+                append.getLogId(),
+                firstEpoch,
+                role.getEpoch(),
+                services.tableConfirmationNanos())) {
       redirectAppend(connection, append);
       return;
     }

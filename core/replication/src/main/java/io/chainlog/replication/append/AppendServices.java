@@ -12,6 +12,7 @@ import io.chainlog.replication.quota.QuotaEnforcer;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** The collaborators of one replica's appends. */
 public record AppendServices(
@@ -29,4 +30,5 @@ public record AppendServices(
     NodeLatencies latencies,
     RequestIdExchange requestIds,
     BooleanSupplier majorityContact,
+    LongSupplier tableConfirmationNanos,
     Runnable flushRequester) {}

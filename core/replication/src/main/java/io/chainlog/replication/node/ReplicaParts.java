@@ -169,6 +169,7 @@ final class ReplicaParts {
             node.getLatencies(),
             requestIds,
             node::hasMajorityContact,
+            node::getTableConfirmationNanos,
             flushRequester),
         role);
   }

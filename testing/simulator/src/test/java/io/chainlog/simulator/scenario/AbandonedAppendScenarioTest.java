@@ -2,6 +2,7 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.PollReply;
 import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
@@ -61,6 +62,21 @@ class AbandonedAppendScenarioTest extends Scenario {
     runFor(5000);
     assertThat(waitForResponse(sendAppend(nodeA, createRequestId())))
         .isInstanceOf(Response.Acknowledged.class);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void refusesAnUnknownEpochUntilTheHeadsTableIsConfirmed() {
+    startChain(3);
+    Network.Rule outage = network.blockMessages((_, _, message) -> message instanceof PollReply);
+    client.sendRequest(
+        nodeA, id -> new Request.DeclareStream(id, LOG_ID, getChain().epoch() + 100, 0));
+    runFor(5000);
+
+    var response = sendAppend(nodeA, createRequestId());
+    runFor(10);
+    network.removeRule(outage);
+
+    assertThat(waitForResponse(response)).isInstanceOf(Response.Refused.class);
   }
 
   private void abandonDelayedAppend() {
