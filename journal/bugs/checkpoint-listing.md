@@ -8,3 +8,8 @@
 - **Test:** `CheckpointStoreTest.listsPositionAfterLostEntryAsUnverifiable`, `listsNoFormerOffsetOfLostValue`, `listsLostValueUntilItsReset`, `listsCheckpointWhoseRegistrationIsLost`, `resetsLostValueThatAMemberHasRegained` and `CheckpointListingIT.reportsLostOffsetOfGroupWithLostMembershipUntilACommit`.
 - **Rerun:** After a damaged value, `node rebuild` and `accept-data-loss`, `checkpoint list` shows `LOST` instead of the former offset.
 - **Cost:** A listing also reads the registry, and needs that log. It sends one query for each register of a log with a lost range, until the next compaction. Not measured.
+
+## A topic of one log (open)
+
+`CheckpointStoreTest.listsACheckpointThatLostEveryValueInATopicOfOneLog` reproduces the limit above as an expected failure. No readable entry has the name of the register, and a registration in the same log would be lost with its neighbour.
+A fix needs a listing of the client index that a reader may call; it was not tried. A load of that checkpoint fails, so no reader starts at a wrong offset.

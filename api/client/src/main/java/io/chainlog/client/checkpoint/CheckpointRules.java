@@ -2,6 +2,7 @@ package io.chainlog.client.checkpoint;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.chainlog.protocol.CheckpointTombstones;
 import io.chainlog.protocol.EntryFormat;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +60,6 @@ public final class CheckpointRules {
 
   /** Returns whether the entry is a deletion, which release 1.1.0 misreads. */
   public static boolean isTombstone(byte[] buffer, int entryIndex) {
-    return EntryFormat.getPayloadLength(buffer, entryIndex) == 0
-        && RegisterDeletion.isTombstone(
-            0, EntryFormat.decodeExtension(buffer, entryIndex).headers());
+    return CheckpointTombstones.isTombstone(buffer, entryIndex);
   }
 }

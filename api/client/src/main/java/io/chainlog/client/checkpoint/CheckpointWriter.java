@@ -170,6 +170,11 @@ final class CheckpointWriter {
 
   private CompletableFuture<Void> writeSubmission(Submission submission) {
     Save save = submission.save();
+    // A plain offset is checked when its fingerprint is read. This query runs beside the others.
+    CompletableFuture<Void> endCheck =
+        save.position().hasFingerprint() && save.epoch() == 0
+            ? logs.checkEndOffset(id.log(), save.position().offset())
+            : CompletableFuture.allOf();
     return logs.findClientId(id)
         .thenCompose(unused -> completePosition(save, submission.view()))
         .thenCompose(
@@ -178,6 +183,7 @@ final class CheckpointWriter {
                 (completed.position().equals(save.position())
                         ? logs.findCurrentClientId(id)
                         : logs.findClientId(id))
+                    .thenCompose(clientId -> endCheck.thenApply(unused -> clientId))
                     .thenCompose(
                         clientId ->
                             writeAfterSeenRecord(

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class CheckpointedLogs {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointedLogs.class);
+  private static final long END_QUERY_TIMEOUT_MS = 1000;
 
   /** {@code epoch} is as in {@link CheckpointRecord}. */
   record CompletedPosition(ReadPosition position, long epoch) {}
@@ -70,6 +72,24 @@ final class CheckpointedLogs {
         ? CompletableFuture.completedFuture(unchanged)
         : tolerateDenial(
             log, unchanged, queryLog(reader -> readPosition(reader, log, position.offset())));
+  }
+
+  /**
+   * Fails if {@code offset} is past the end of the log. A log that does not answer passes, so that
+   * its outage delays a save only briefly; the next load then compares the position.
+   */
+  CompletableFuture<Void> checkEndOffset(LogName log, long offset) {
+    return getOffsetRange(log)
+        .handle((range, failure) -> failure == null ? range.latestOffset() : Long.MAX_VALUE)
+        .completeOnTimeout(Long.MAX_VALUE, END_QUERY_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .thenAccept(
+            endOffset -> {
+              if (offset > endOffset) {
+                throw new ChainlogException(
+                    ErrorCode.OFFSET_OUT_OF_RANGE,
+                    "offset=%d is past the end of log %s".formatted(offset, log));
+              }
+            });
   }
 
   private static CompletableFuture<CompletedPosition> readPosition(

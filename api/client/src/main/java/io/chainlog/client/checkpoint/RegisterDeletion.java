@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
+import io.chainlog.protocol.CheckpointTombstones;
 import io.chainlog.protocol.Header;
 import java.util.List;
 
@@ -22,7 +23,6 @@ import java.util.List;
  */
 final class RegisterDeletion {
   private static final long BLOCK_MASK = (1L << 40) - 1;
-  private static final Header TOMBSTONE_HEADER = new Header("deleted", null);
 
   private RegisterDeletion() {}
 
@@ -36,7 +36,7 @@ final class RegisterDeletion {
   }
 
   static boolean isTombstone(int payloadLength, List<Header> headers) {
-    return payloadLength == 0 && headers.equals(List.of(TOMBSTONE_HEADER));
+    return payloadLength == 0 && headers.equals(CheckpointTombstones.HEADERS);
   }
 
   static boolean isTombstone(NewEntry entry) {
@@ -51,7 +51,7 @@ final class RegisterDeletion {
   static byte[] encodeTombstone(LogName log, String clientId, long requestId) {
     return NewEntry.of(log, new byte[0])
         .withRequestId(requestId)
-        .withHeaders(List.of(TOMBSTONE_HEADER))
+        .withHeaders(CheckpointTombstones.HEADERS)
         .encodeEntry(clientId.getBytes(UTF_8));
   }
 }

@@ -453,8 +453,9 @@ final class AppendStream extends PendingOperation {
     head.getDeclarations().declareStream(log);
     head.declareSender(append.sender);
     append.correlationId = head.addHandler(append, nowNanos);
-    head.sendRequest(
-        new Request.Append(append.correlationId, log.getLogId(), previousRequestId, append.entry));
+    head.sendLogRequest(
+        new Request.Append(append.correlationId, log.getLogId(), previousRequestId, append.entry),
+        log);
     if (append.attemptCount++ > 0) {
       context.resendCount.incrementAndGet();
     }

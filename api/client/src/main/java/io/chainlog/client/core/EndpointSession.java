@@ -68,6 +68,9 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   /** The last {@link Request.DeclareSender} of {@code connection}. */
   private String declaredCredentialId = "";
 
+  /** Whether a request lacked a permission, so that the next one needs a corrected credential. */
+  private boolean wasDenied;
+
   EndpointSession(CoreContext context, SessionPool pool, String address) {
     this.context = context;
     this.pool = pool;
@@ -212,6 +215,12 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
    * {@code waiter} when the handshake succeeds or fails.
    */
   boolean ensureReady(@Nullable PendingOperation waiter, long nowNanos) {
+    if (wasDenied) {
+      wasDenied = false;
+      if (isReady() && !pool.getCredential().equals(history.getCredential())) {
+        closeConnection(createFailure(ErrorCode.UNAVAILABLE, "the credential has been replaced"));
+      }
+    }
     if (isReady()) {
       return true;
     }
@@ -272,6 +281,19 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
       silence.recordAppend(append.entry().length);
     }
     Objects.requireNonNull(connection).sendRequest(request);
+  }
+
+  /** Sends a request that has a handler, or answers it in place of a node of release 1.1.0. */
+  void sendLogRequest(Request request, CachedRoute log) {
+    Response refusal =
+        getOptions().hasGrantedOptions()
+            ? null
+            : FormerReleaseRules.findRefusal(request, log.getName().topic());
+    if (refusal == null) {
+      sendRequest(request);
+    } else {
+      context.scheduler.schedule(0, () -> dispatchResponse(refusal));
+    }
   }
 
   /** Returns a failure that names this node. */
@@ -476,6 +498,9 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     }
     history.recordResponse();
     silence.recordResponse();
+    wasDenied |=
+        response instanceof Response.Refused refused
+            && refused.code() == ErrorCode.PERMISSION_DENIED;
     if (response instanceof Response.Entries entries
         && RecordBatch.countBytes(entries.batches()) >= MIN_DOWNLOAD_BYTES) {
       downloadCount++;

@@ -216,6 +216,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
   /** Lets an idle subscription that started at a plain offset notice reused offsets. */
   private void queryFingerprint() {
     if (position.hasFingerprint()
+        || listener instanceof ChangeListener
         || (fingerprintQuery != null && !fingerprintQuery.isCompletedExceptionally())) {
       return;
     }

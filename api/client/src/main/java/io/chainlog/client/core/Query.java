@@ -281,7 +281,12 @@ final class Query<T extends Response> extends PendingOperation {
         if (answerType == Response.Acknowledged.class) {
           session.declareSender(sender);
         }
-        session.sendRequest(createRequest.apply(attempt.correlationId));
+        Request request = createRequest.apply(attempt.correlationId);
+        if (log == null) {
+          session.sendRequest(request);
+        } else {
+          session.sendLogRequest(request, log);
+        }
       } else if (failure != null) {
         handleConnectFailure(session, failure, nowNanos);
       }

@@ -9,6 +9,7 @@ import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ClientRuntime;
 import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
+import io.chainlog.client.ReadPosition;
 import io.chainlog.client.testing.FakeCluster;
 import io.chainlog.client.testing.LoopbackServer;
 import io.chainlog.protocol.EntryFormat;
@@ -701,5 +702,46 @@ class CheckpointStoreTest {
     assertThatThrownBy(() -> new CheckpointStore(client, "absent").loadOffset("a", LOG).get())
         .hasMessageContaining("UNKNOWN_TOPIC");
     assertThatThrownBy(() -> store.loadOffset("a:b", LOG).get()).hasMessageContaining("name=a:b");
+  }
+
+  @Test
+  void refusesAPositionOfAnotherLogThatIsPastTheEnd() throws Exception {
+    ReadPosition position = client.read(LOG, 500, 1).get().entries().get(0).getNextPosition();
+    var shortLog = new LogName(LOG.topic(), 1);
+
+    assertThatThrownBy(() -> store.savePosition("reader", shortLog, position).get())
+        .hasMessageContaining("offset=501 is past the end");
+    assertThat(store.loadPosition("reader", shortLog).get()).isEmpty();
+  }
+
+  @Test
+  void savesAPositionWhileItsLogIsUnavailable() throws Exception {
+    ReadPosition position = client.read(LOG, 500, 1).get().entries().get(0).getNextPosition();
+    server.changeCluster(
+        fake ->
+            fake.script =
+                request ->
+                    request instanceof Request.GetOffsetRange range && range.logId() == 0
+                        ? FakeCluster.refuseRequest(request, ErrorCode.UNAVAILABLE)
+                        : null);
+
+    store.savePosition("reader", LOG, position).get();
+
+    server.changeCluster(fake -> fake.script = request -> null);
+    assertThat(otherStore.loadPosition("reader", LOG).get()).contains(position);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "checkpoint-listing", message = "the listed checkpoints")
+  void listsACheckpointThatLostEveryValueInATopicOfOneLog() throws Exception {
+    server.changeCluster(fake -> fake.createTopic("single", 1));
+    var singleLogStore = new CheckpointStore(client, "single");
+    singleLogStore.saveOffset("reader", LOG, 5).get();
+    singleLogStore.saveOffset("intact", LOG, 2).get();
+    server.changeCluster(fake -> fake.getLog("single", 0).lostOffset = 0);
+
+    assertThat(singleLogStore.listStatuses().get())
+        .as("the listed checkpoints")
+        .containsKey(new CheckpointId("reader", LOG));
   }
 }

@@ -212,4 +212,30 @@ class ReadPositionTest {
             });
     network.scheduler.advanceMillis(200);
   }
+
+  @Test
+  void queriesNoFingerprintForAListenerThatOnlyWaitsForAChange() {
+    network.cluster.received.clear();
+    client
+        .createSubscription(
+            LOG,
+            new ChangeListener() {
+              @Override
+              public void handleEntry(LogEntry entry) {
+                offsets.add(entry.getOffset());
+              }
+
+              @Override
+              public void handleError(ChainlogException error) {
+                throw error;
+              }
+            })
+        .startDelivery(StartPosition.atOffset(network.getLog().entries.size()));
+    network.scheduler.advanceMillis(2000);
+    long offset = network.awaitResult(SimulatedNetwork.appendText(client, 1000, "next")).offset();
+    network.scheduler.advanceMillis(10);
+
+    assertThat(offsets).containsExactly(offset);
+    assertThat(network.cluster.countRequests(Request.Read.class)).isZero();
+  }
 }

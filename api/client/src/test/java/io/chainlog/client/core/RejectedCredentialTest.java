@@ -22,6 +22,7 @@ import io.chainlog.protocol.Request;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -274,5 +275,36 @@ class RejectedCredentialTest {
                         cluster.received.get(cluster.received.size() - 1).address())
                 ? refuseRequest(request, ErrorCode.UNAUTHENTICATED)
                 : null;
+  }
+
+  @Test
+  void usesACorrectedCredentialAfterADenial(@TempDir Path directory) throws IOException {
+    Path credentialFile = Files.writeString(directory.resolve("token"), "wrong");
+    ClientCore client =
+        network
+            .createGroup(ClientOptions.builder(TAIL).setCredentialFile(credentialFile), 1)
+            .createClient("truck", null);
+    var credentialsByAddress = new HashMap<String, String>();
+    cluster.script =
+        request -> {
+          if (request instanceof Request.Hello hello) {
+            credentialsByAddress.put(
+                cluster.received.get(cluster.received.size() - 1).address(), hello.credential());
+          }
+          return request instanceof Request.Append && "wrong".equals(credentialsByAddress.get(HEAD))
+              ? refuseRequest(request, ErrorCode.PERMISSION_DENIED)
+              : null;
+        };
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(network.awaitResult(appendText(client, 1, "scanned")).errorCode())
+          .isEqualTo(ErrorCode.PERMISSION_DENIED);
+    }
+    assertThat(cluster.received)
+        .filteredOn(item -> item.address().equals(HEAD) && item.request() instanceof Request.Hello)
+        .hasSize(1);
+
+    Files.writeString(credentialFile, "corrected");
+
+    assertThat(network.awaitResult(appendText(client, 1, "scanned")).getOffsetOrThrow()).isZero();
   }
 }

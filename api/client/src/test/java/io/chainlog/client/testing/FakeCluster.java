@@ -51,6 +51,10 @@ public final class FakeCluster {
   /** The nodes behave as release 1.1.0 does, so a position check downloads a batch. */
   public boolean refusesFingerprintReads;
 
+  /** Those of release 1.1.0, and the list of granted options, which shows a later release. */
+  public ProtocolOptions grantedOptions =
+      new ProtocolOptions(ProtocolOptions.RELEASE_1_1.bits() | 8);
+
   /** May return a response that replaces the node's own handling. */
   public Function<Request, Response> script = request -> null;
 
@@ -189,7 +193,7 @@ public final class FakeCluster {
           "node-" + peer.address(),
           MAX_PAYLOAD_BYTES,
           topicGeneration,
-          ProtocolOptions.RELEASE_1_1,
+          grantedOptions,
           0,
           sitesByAddress.getOrDefault(peer.address(), ""));
     } else if (request instanceof Request.LogRequest stale

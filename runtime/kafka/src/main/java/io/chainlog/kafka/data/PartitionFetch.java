@@ -8,7 +8,7 @@ import io.chainlog.client.LogRange;
 import io.chainlog.client.ReadResult;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
-import io.chainlog.client.SubscriptionListener;
+import io.chainlog.client.core.ChangeListener;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.archive.ArchiveReference;
@@ -349,7 +349,7 @@ final class PartitionFetch {
     return client.subscribe(
         log,
         StartPosition.atOffset(nextOffset),
-        new SubscriptionListener() {
+        new ChangeListener() {
           @Override
           public void handleEntry(LogEntry entry) {
             deliveredEndOffset = entry.getOffset() + 1;
