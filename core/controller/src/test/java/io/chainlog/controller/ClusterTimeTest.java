@@ -303,6 +303,11 @@ class ClusterTimeTest {
     cluster.runFor(5000);
 
     assertThat(node.clusterTime).isEqualTo(ClusterTime.PENDING);
+    long epoch = node.chains.get(0).epoch();
+    cluster.nodes.forEach(member -> member.reportsUnreachableHead = true);
+    cluster.runFor(25_000);
+    assertThat(node.chains.get(0).epoch()).as("no other head has the time").isEqualTo(epoch);
+    cluster.nodes.forEach(member -> member.reportsUnreachableHead = false);
     node.clockSkewMs = 0;
     cluster.runFor(3000);
     assertThat(cluster.scheduler.getWallClockMillis() - node.clusterTime.timeMs())

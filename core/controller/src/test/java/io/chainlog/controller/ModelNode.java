@@ -95,6 +95,8 @@ final class ModelNode implements PollConnection {
   /** Whether it reports, as a follower, that many clients of the head are late. */
   boolean reportsLateClients;
 
+  boolean reportsUnreachableHead;
+
   /** Above 0, suspicions carry their delays, and so cause a poll in each step. */
   long appendsPerSecond;
 
@@ -402,7 +404,9 @@ final class ModelNode implements PollConnection {
 
   private ChainActivity createActivity(int logId) {
     boolean isHead = chains.containsKey(logId) && chains.get(logId).findMemberIndex(identity) == 0;
-    if (isHead ? hasBacklog : reportsLateClients) {
+    if (!isHead && reportsUnreachableHead) {
+      return new ChainActivity(false, 0, false, ChainActivity.HeadFaultReport.UNREACHABLE);
+    } else if (isHead ? hasBacklog : reportsLateClients) {
       return new ChainActivity(true, 0, false, ChainActivity.HeadFaultReport.OVERLOADED);
     }
     return busy ? ChainActivity.BUSY : ChainActivity.IDLE;
