@@ -316,4 +316,25 @@ class BackupOffsetsTest {
 
     assertThat(restored.getChanges()).noneMatch(change -> change.reason().contains("the archive"));
   }
+
+  @Test
+  void restoresAnArchivedTopicThatTheBackupLacks() {
+    List<NodeBackup> backup = createBackup();
+    createLaterTopic();
+    var request = createRestore(cluster.listTopics().getLast());
+    restoreBackup(backup, true);
+
+    cluster.assertRefusal(
+        cluster.sendAdmin(createRestore(cluster.listTopics().getFirst())), "has had [events]");
+    assertThat(cluster.sendAdmin(request)).isInstanceOf(AdminResponse.Result.class);
+
+    assertThat(cluster.listTopics()).hasSize(2);
+    cluster.assertRefusal(cluster.sendAdmin(request), "has had [later]");
+  }
+
+  private static AdminRequest createRestore(TopicDescriptor topic) {
+    var log = new RestoredTopic.RestoredLog(0, 0, 0, LogPosition.ZERO, 0);
+    return new AdminRequest.RestoreArchive(
+        List.of(new RestoredTopic("s3://bucket/production", topic, List.of(log))), false);
+  }
 }

@@ -1,5 +1,12 @@
 package io.chainlog.controllerserver;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
+import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.controller.state.StateCodec;
+import io.chainlog.controller.state.Command;
+import io.netty.channel.embedded.EmbeddedChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -37,6 +44,24 @@ class CoreDriverTest {
     attachAfterElection(config);
     // The second start also applies the commands of the first before the attachment.
     attachAfterElection(config);
+  }
+
+  /** The event loop of an {@link EmbeddedChannel} runs no task unless it is told to. */
+  @Test
+  void countsACommandAsProgressWhileTheProbeIsStillQueued() {
+    var channel = new EmbeddedChannel();
+    var scheduler = new EventLoopScheduler(channel.eventLoop(), _ -> {});
+    var driver = new CoreDriver(scheduler, false, _ -> {});
+    var command = new Command(1, 1, 0, 0, List.of(), List.of(), Command.Scope.CLUSTER, true, false);
+    var probe = new AtomicReference<CompletableFuture<Void>>();
+    var wasProbeDone = new AtomicBoolean();
+    driver.applyCommand(StateCodec.encodeCommand(command, ClusterVersion.OLDEST));
+    scheduler.execute(() -> wasProbeDone.set(probe.get().isDone()));
+    probe.set(driver.probeProgress());
+
+    channel.runPendingTasks();
+
+    assertThat(wasProbeDone).isTrue();
   }
 
   private static void attachAfterElection(ControllerConfig config) throws IOException {

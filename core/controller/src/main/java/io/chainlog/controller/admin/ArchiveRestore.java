@@ -1,5 +1,7 @@
 package io.chainlog.controller.admin;
 
+import java.util.Collections;
+import java.util.Set;
 import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.ArchiveSettings;
 import io.chainlog.cluster.ClusterVersion;
@@ -46,7 +48,7 @@ final class ArchiveRestore {
 
   AdminOutcome planRestore(AdminRequest.RestoreArchive request) {
     List<RestoredTopic> topics = request.topics();
-    checkEmptyCluster();
+    checkUnusedTopics(topics);
     checkTopics(topics);
     AdminException.checkRange("highest_log_id", request.highestLogId(), 0, Integer.MAX_VALUE / 2);
     RestoreRecord previous = state.getSettings().restore();
@@ -93,9 +95,21 @@ final class ArchiveRestore {
     return AdminOutcome.createResult(request.preview(), changes, effects);
   }
 
-  private void checkEmptyCluster() {
+  /** A cluster that was itself restored may lack a topic whose name and log ids it never used. */
+  private void checkUnusedTopics(List<RestoredTopic> topics) {
+    boolean isRestored = state.getSettings().restore().minFirstOffset() > 0;
     List<String> names =
         Stream.concat(state.getTopics().stream(), state.createCatalog().deletedTopics().stream())
+            .filter(
+                used ->
+                    !isRestored
+                        || topics.stream()
+                            .map(RestoredTopic::topic)
+                            .anyMatch(
+                                topic ->
+                                    topic.name().equals(used.name())
+                                        || !Collections.disjoint(
+                                            Set.copyOf(topic.logIds()), used.logIds())))
             .map(TopicDescriptor::name)
             .distinct()
             .limit(10)
@@ -103,7 +117,8 @@ final class ArchiveRestore {
     if (!names.isEmpty()) {
       throw AdminException.rejectState(
           "a restore needs a cluster that has never had a topic, and this one has had %s; start all servers on empty directories, or run chainlog cluster start --logs 0"
-              .formatted(names));
+              .formatted(names)
+              + (isRestored ? ", or select other topics with --topic and --without-checkpoints" : ""));
     }
   }
 
@@ -127,7 +142,7 @@ final class ArchiveRestore {
       }
     }
     CompactionOperations.checkPairs(topics.stream().map(RestoredTopic::topic).toList());
-    AdminException.checkRange("log_count", namesByLogId.size(), 1, TopicOperations.MAX_LOGS);
+    AdminException.checkRange("log_count", namesByLogId.size(), 1, TopicOperations.MAX_LOGS - state.getLogIds().size());
   }
 
   private static long findKnownOffset(RestoredTopic restored) {
