@@ -1,7 +1,5 @@
 package io.chainlog.controller.admin;
 
-import java.util.Collections;
-import java.util.Set;
 import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.ArchiveSettings;
 import io.chainlog.cluster.ClusterVersion;
@@ -23,9 +21,11 @@ import io.chainlog.controller.state.LogRecord;
 import io.chainlog.controller.state.RestoreRecord;
 import io.chainlog.protocol.TopicNames;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -117,8 +117,10 @@ final class ArchiveRestore {
     if (!names.isEmpty()) {
       throw AdminException.rejectState(
           "a restore needs a cluster that has never had a topic, and this one has had %s; start all servers on empty directories, or run chainlog cluster start --logs 0"
-              .formatted(names)
-              + (isRestored ? ", or select other topics with --topic and --without-checkpoints" : ""));
+                  .formatted(names)
+              + (isRestored
+                  ? ", or select other topics with --topic and --without-checkpoints"
+                  : ""));
     }
   }
 
@@ -142,7 +144,8 @@ final class ArchiveRestore {
       }
     }
     CompactionOperations.checkPairs(topics.stream().map(RestoredTopic::topic).toList());
-    AdminException.checkRange("log_count", namesByLogId.size(), 1, TopicOperations.MAX_LOGS - state.getLogIds().size());
+    AdminException.checkRange(
+        "log_count", namesByLogId.size(), 1, TopicOperations.MAX_LOGS - state.getLogIds().size());
   }
 
   private static long findKnownOffset(RestoredTopic restored) {
