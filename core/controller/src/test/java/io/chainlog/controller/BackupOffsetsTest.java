@@ -335,6 +335,6 @@ class BackupOffsetsTest {
   private static AdminRequest createRestore(TopicDescriptor topic) {
     var log = new RestoredTopic.RestoredLog(0, 0, 0, LogPosition.ZERO, 0);
     return new AdminRequest.RestoreArchive(
-        List.of(new RestoredTopic("s3://bucket/production", topic, List.of(log))), false);
+        List.of(new RestoredTopic("s3://bucket/production", topic, List.of(log))), false, 0);
   }
 }

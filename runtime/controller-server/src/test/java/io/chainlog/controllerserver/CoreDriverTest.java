@@ -1,15 +1,11 @@
 package io.chainlog.controllerserver;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import io.chainlog.cluster.ClusterVersion;
-import io.chainlog.controller.state.StateCodec;
-import io.chainlog.controller.state.Command;
-import io.netty.channel.embedded.EmbeddedChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.controller.state.Command;
+import io.chainlog.controller.state.StateCodec;
 import io.chainlog.controllerserver.config.ControllerConfig;
 import io.chainlog.controllerserver.config.ControllerInstrumentation;
 import io.chainlog.controllerserver.config.ControllerPeer;
@@ -19,12 +15,16 @@ import io.chainlog.transport.EventLoopScheduler;
 import io.chainlog.transport.security.SecurityConfig;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
