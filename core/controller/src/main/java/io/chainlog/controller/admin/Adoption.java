@@ -178,6 +178,9 @@ public final class Adoption {
         clusterTimeMs,
         Math.max(merge.getNextLogId(), catalog.nextLogId()));
     registerNodes();
+    if (!state.getGateways().isEmpty()) {
+      changes.add(new Change.PutGateways(state.getGateways()));
+    }
     effects.addAll(merge.getEffects());
     merge.getDeletedTopics().forEach(topic -> changes.add(new Change.DeleteTopic(topic)));
     state.getTopics().stream()

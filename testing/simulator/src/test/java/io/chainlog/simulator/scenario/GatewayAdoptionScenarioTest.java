@@ -10,6 +10,7 @@ import io.chainlog.client.StartPosition;
 import io.chainlog.client.SubscriptionListener;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedGateway;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.workload.ClientMachine;
 import java.util.ArrayList;
@@ -60,6 +61,26 @@ class GatewayAdoptionScenarioTest extends GatewayScenario {
         () -> !reader.errorCodes.isEmpty() || reader.endOffset == log.getCommitOffset());
 
     assertThat(reader.errorCodes).as("errors of a reader of an unchanged log").isEmpty();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void publishesTheRestoredListOfGateways() {
+    startChain(3);
+    cluster.addGateway();
+    cluster.addGateway();
+    SimulatedGateway running = cluster.getGateways().getFirst();
+    SimulatedGateway paused = cluster.getGateways().getLast();
+    waitUntil("both gateways are listed", () -> running.isListedAmong(2));
+    int commandCount = cluster.getConsensus().getCommandCount();
+    paused.pauseProcess();
+    waitUntil("one gateway is listed", () -> running.isListedAmong(1));
+
+    operator.setAdoptsNodeState(true);
+    cluster.getConsensus().restoreLog(commandCount);
+    paused.resumeProcess();
+    assertRecovery();
+
+    waitUntil("both gateways are listed again", () -> running.isListedAmong(2));
   }
 
   private static final class RecordingListener implements SubscriptionListener {
