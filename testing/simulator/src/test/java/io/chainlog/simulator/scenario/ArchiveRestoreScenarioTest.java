@@ -17,6 +17,7 @@ import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.CommittedEntry;
+import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
@@ -71,13 +72,19 @@ class ArchiveRestoreScenarioTest extends ArchivedScenario {
     resumeAndCheckArchive();
   }
 
-  @RepeatedTest(3)
+  @RepeatedTest(SEED_COUNT)
   void recoversTheEndAgainIfTheFirstHeadFailsBeforeAnyMemberHasIt() {
     archiveEntries(10);
     AdminRequest restore = destroyCluster(ALL_ENTRIES);
     long formerEpoch = getChain().epoch();
+    // An epoch usually starts before any Follow. Otherwise its learners need one to become ready.
+    long deadlineNanos = loop.getNowNanos() + EventLoop.convertMillis(10_000);
     Network.Rule rule =
-        network.dropMessages((_, _, message) -> message instanceof PeerMessage.Follow);
+        network.dropMessages(
+            (_, _, message) ->
+                message instanceof PeerMessage.Follow
+                    && (loop.getNowNanos() < deadlineNanos
+                        || getChain().mode() == ChainConfiguration.Mode.RUNNING));
     assertThat(commitRequest(restore)).isTrue();
     waitUntil(
         "an epoch has started",
