@@ -189,6 +189,7 @@ public final class AdminHistory {
     return history.stream()
         .filter(change -> change.revision() > baseRevision)
         .filter(change -> !change.subject().startsWith(DirectoryPreviews.SUBJECT_PREFIX))
+        .filter(change -> !isTrimBeforeLoss(change, request))
         .filter(change -> !(isIdempotent(request) && change.request().equals(json)))
         .filter(
             change ->
@@ -199,6 +200,12 @@ public final class AdminHistory {
         .map(change -> "revision %d has applied %s".formatted(change.revision(), change.request()))
         .findFirst()
         .orElse(null);
+  }
+
+  /** A trim makes no loss larger, and a periodic one must not outdate every preview. */
+  private static boolean isTrimBeforeLoss(AdminChange change, AdminRequest request) {
+    return request instanceof AdminRequest.AcceptDataLoss
+        && change.request().startsWith("{\"type\":\"TrimLog\",");
   }
 
   private boolean hasOverlap(String firstSubject, String secondSubject) {

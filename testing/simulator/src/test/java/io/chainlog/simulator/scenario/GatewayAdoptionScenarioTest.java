@@ -12,6 +12,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedGateway;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.ClientMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,5 +97,24 @@ class GatewayAdoptionScenarioTest extends GatewayScenario {
     public void handleError(ChainlogException error) {
       errorCodes.add(error.getErrorCode());
     }
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void listsAGatewayAgainThatOnlyALostDecisionHadRemoved() {
+    startChain(3);
+    cluster.addGateway();
+    cluster.addGateway();
+    runFor(3_000);
+    int commandCount = cluster.getConsensus().getCommandCount();
+    network.dropMessages(Network.matchMachine(cluster.getGateways().getLast().getName()));
+    waitUntil("one gateway is left", () -> cluster.getGateways().getFirst().isListedAmong(1));
+    operator.setAdoptsNodeState(true);
+
+    cluster.getConsensus().restoreLog(commandCount);
+    assertRecovery();
+
+    waitUntil(
+        "both gateways are listed",
+        () -> cluster.getGateways().stream().allMatch(each -> each.isListedAmong(2)));
   }
 }
