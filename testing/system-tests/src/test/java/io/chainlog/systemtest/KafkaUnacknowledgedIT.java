@@ -3,6 +3,7 @@ package io.chainlog.systemtest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.function.Predicate.isEqual;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
@@ -96,6 +97,20 @@ final class KafkaUnacknowledgedIT {
     }
 
     waitForValues("pipelined", "in flight");
+  }
+
+  @Test
+  void failsTheWritesOfAProducerThatNeverReadsAfterAnInvalidBatch() throws IOException {
+    startCluster(1);
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
+      sendValue(socket, "x".repeat(2 << 20));
+
+      Clusters.createWait("a failed write")
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> sendValue(socket, "scan"))
+                      .isInstanceOf(IOException.class));
+    }
   }
 
   @Test

@@ -380,7 +380,9 @@ public final class ProduceApi {
   }
 
   private void checkAvailability(KafkaExchange exchange, LogName log, short acks) {
-    if (!exchange.getView().isCurrent()) {
+    ClusterView view = exchange.getView();
+    // A gateway needs only the nodes, and leaves its own view once another one has replaced it.
+    if (!view.isCurrent() && !(view.isOnGateway() && view.findLocalBroker() != null)) {
       // Only this code makes every client ask another broker for the leader.
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception("the node has no contact with the controllers");
     }

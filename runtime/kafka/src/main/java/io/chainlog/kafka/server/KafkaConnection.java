@@ -57,6 +57,9 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
 
   private static final int MIN_MISDIRECTED_COUNT = 3;
 
+  private static final long HALF_CLOSE_TIMEOUT_MS = 2000;
+  private static final long FINAL_READ_MS = 100;
+
   /** What all connections of a listener share. */
   record Shared(
       ApiTable apis,
@@ -97,8 +100,10 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   /** Whether the client has sent a batch with {@code acks=0}. */
   private boolean hasUnacknowledgedInput;
 
-  /** Whether the node sends nothing more, and reads until the client closes the connection. */
+  /** Whether the node sends nothing more, and reads until the client closes or a timeout. */
   private boolean isOutputShutDown;
+
+  private boolean isFinishingInput;
 
   /** Input that outlives the socket: a producer with {@code acks=0} closes without waiting. */
   private @Nullable ByteBuf remainingInput;
@@ -152,8 +157,25 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   void shutDownOutput() {
     if (!isOutputShutDown && channel.isActive()) {
       var _ = ((DuplexChannel) channel.flush()).shutdownOutput();
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(this::finishInput, HALF_CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     }
     isOutputShutDown = true;
+  }
+
+  /**
+   * Sarama never reads from such a connection, and notices only a failed write. A close discards
+   * the kernel's input, so that is read first, even if its requests must wait.
+   */
+  private void finishInput() {
+    if (channel.isActive()) {
+      isFinishingInput = true;
+      channel.config().setAutoRead(true);
+      var _ =
+          channel.eventLoop().schedule(() -> channel.close(), FINAL_READ_MS, TimeUnit.MILLISECONDS);
+    }
   }
 
   private void endConnection() {
@@ -166,7 +188,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
 
   @Override
   public void resumeReading() {
-    if (!channel.config().isAutoRead() || remainingInput != null) {
+    if (!channel.config().isAutoRead() || isFinishingInput || remainingInput != null) {
       channel.eventLoop().execute(this::decodeBufferedFrames);
     }
   }
@@ -236,7 +258,11 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     if (isAborted) {
       input.skipBytes(input.readableBytes());
     } else if (channel.isActive()) {
-      channel.config().setAutoRead(!hasWaitingFrame && !inputAccount.isWaiting());
+      channel
+          .config()
+          .setAutoRead(
+              (!hasWaitingFrame && !inputAccount.isWaiting())
+                  || (isFinishingInput && input.readableBytes() < MAX_PRODUCE_FRAME_BYTES));
     }
   }
 
