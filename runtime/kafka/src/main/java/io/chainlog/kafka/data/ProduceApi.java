@@ -334,7 +334,7 @@ public final class ProduceApi {
                       ProducerStream stream =
                           getStream(exchange, topic, key.withPartition(partition));
                       return stream
-                          .getQueue(unacknowledgedBatches)
+                          .getQueue(unacknowledgedBatches, topic.logIds().get(partition))
                           .appendBatch(
                               stream.copyEntries(
                                   entries, requireNonNull(indexesByPartition.get(partition))),

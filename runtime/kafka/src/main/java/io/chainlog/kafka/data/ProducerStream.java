@@ -107,9 +107,9 @@ final class ProducerStream {
     return appendBatch(createNextHeader(entries, sender), entries, /* isOldest= */ false);
   }
 
-  UnacknowledgedBatches.StreamQueue getQueue(UnacknowledgedBatches batches) {
+  UnacknowledgedBatches.StreamQueue getQueue(UnacknowledgedBatches batches, int logId) {
     if (queue == null) {
-      queue = batches.createQueue(this, log);
+      queue = batches.createQueue(this, log, logId);
     }
     return queue;
   }

@@ -63,8 +63,8 @@ final class UnacknowledgedBatches {
     return finishedCount;
   }
 
-  StreamQueue createQueue(ProducerStream stream, LogName log) {
-    return new StreamQueue(stream, log);
+  StreamQueue createQueue(ProducerStream stream, LogName log, int logId) {
+    return new StreamQueue(stream, log, logId);
   }
 
   /**
@@ -74,6 +74,7 @@ final class UnacknowledgedBatches {
   final class StreamQueue {
     private final ProducerStream stream;
     private final LogName log;
+    private final int logId;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     private long queuedBytes;
     private boolean isRetrying;
@@ -83,7 +84,8 @@ final class UnacknowledgedBatches {
      */
     private boolean isLogUnavailable;
 
-    private StreamQueue(ProducerStream stream, LogName log) {
+    private StreamQueue(ProducerStream stream, LogName log, int logId) {
+      this.logId = logId;
       this.stream = stream;
       this.log = log;
     }
@@ -119,12 +121,27 @@ final class UnacknowledgedBatches {
       return Results.callAsync(() -> stream.appendBatch(batch.header, batch.entries, isOldest));
     }
 
+    /** A batch of a deleted topic must not enter a new topic with the same name. */
+    private CompletableFuture<Long> startRetry(Batch batch) {
+      return Results.callAsync(() -> cluster.getClient().getLogId(log))
+          .thenComposeAsync(
+              currentLogId -> {
+                if (currentLogId != logId) {
+                  throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception(
+                      "the topic was created again, and has logId=%d instead of %d"
+                          .formatted(currentLogId, logId));
+                }
+                return startAttempt(batch, /* isOldest= */ true);
+              },
+              cluster.loop());
+    }
+
     private void resumeOldestBatch() {
       Batch batch = batches.element();
       CompletableFuture<Long> firstAttempt = batch.firstAttempt;
       batch.firstAttempt = null;
       var _ =
-          (firstAttempt != null ? firstAttempt : startAttempt(batch, /* isOldest= */ true))
+          (firstAttempt != null ? firstAttempt : startRetry(batch))
               .whenCompleteAsync(
                   (offset, failure) -> {
                     if (failure == null) {

@@ -174,7 +174,14 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
       isFinishingInput = true;
       channel.config().setAutoRead(true);
       var _ =
-          channel.eventLoop().schedule(() -> channel.close(), FINAL_READ_MS, TimeUnit.MILLISECONDS);
+          channel
+              .eventLoop()
+              .schedule(
+                  () -> {
+                    var _ = channel.close();
+                  },
+                  FINAL_READ_MS,
+                  TimeUnit.MILLISECONDS);
     }
   }
 
