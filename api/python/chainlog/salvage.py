@@ -8,6 +8,8 @@ from zlib import crc32
 
 CORRUPT_CODE = "CHECKSUM_MISMATCH"
 CORRUPT_MESSAGE = "the file is corrupt"
+# Stands for any number of events that neither the table nor its index names.
+UNKNOWN_REQUEST_ID = 0
 
 # request_id, line, checksum, error_code, message
 Row = tuple[Any, ...]
@@ -23,8 +25,8 @@ def is_intact(request_id: int, line: object, checksum: int) -> bool:
 
 
 def is_corruption(error: Exception) -> bool:
-    """Python has a subclass for each other result code, and MemoryError is a corrupt length."""
-    return type(error) in (sqlite3.DatabaseError, sqlite3.DataError, MemoryError)
+    """Python has a subclass for each other result code. SQLite also reports EIO as corruption."""
+    return type(error) in (sqlite3.DatabaseError, sqlite3.DataError)
 
 
 def salvage_rows(database: sqlite3.Connection) -> Iterator[Row]:
@@ -60,13 +62,24 @@ def salvage_rows(database: sqlite3.Connection) -> Iterator[Row]:
             elif request_id not in found_ids:
                 found_ids.add(request_id)
                 yield (request_id, line, checksum, *refusal)
-    # If the table has as many rows as the index, a differing id is a corrupt entry of the index.
-    if len(found_ids | unreadable_ids) < len(indexed_ids):
+    is_table_readable = is_readable(database, "SELECT sum(length(line)) FROM events NOT INDEXED")
+    # If a whole table has as many rows as the index, a differing id is corrupt in the index.
+    if not is_table_readable or len(found_ids | unreadable_ids) < len(indexed_ids):
         unreadable_ids |= indexed_ids
-    elif not indexed_ids and not list(read_rows(database, "SELECT count(line) FROM events")):
-        unreadable_ids.add(0)
+    if not is_table_readable and not is_readable(
+        database, "SELECT count(error_code) FROM events INDEXED BY events_by_error"
+    ):
+        unreadable_ids.add(UNKNOWN_REQUEST_ID)
     for request_id in unreadable_ids - found_ids:
         yield (request_id, b"", None, CORRUPT_CODE, f"{CORRUPT_CODE}: {CORRUPT_MESSAGE}")
+
+
+def is_readable(database: sqlite3.Connection, aggregate_query: str) -> bool:
+    return bool(list(read_rows(database, aggregate_query)))
+
+
+def passes_integrity_check(database: sqlite3.Connection) -> bool:
+    return list(read_rows(database, "PRAGMA integrity_check(1)")) == [("ok",)]
 
 
 def read_rows(database: sqlite3.Connection, query: str) -> Iterator[Row]:

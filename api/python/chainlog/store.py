@@ -22,6 +22,7 @@ from .salvage import (
     compute_checksum,
     is_corruption,
     is_intact,
+    passes_integrity_check,
     salvage_rows,
 )
 
@@ -92,6 +93,8 @@ class EventStore:
     ) -> None:
         self._max_bytes = max_bytes
         self._owner = (topic, client_id)
+        self._connection: sqlite3.Connection | None = None
+        self._is_closed = False
         self._stored_bytes = 0
         self._last_request_id = 0
         is_temporary = os.fspath(path) in ("", ":memory:")
@@ -99,8 +102,7 @@ class EventStore:
         with ExitStack() as cleanup:
             self._lock = None if is_temporary else cleanup.enter_context(lock_outbox(self._path))
             rename_foreign_journals(self._path)
-            self._database = open_database(self._path)
-            cleanup.callback(lambda: self._database.close())
+            cleanup.callback(self._close_connection)
             self._load_state()
             cleanup.pop_all()
         clock_id = min(int(time.time() * REQUEST_IDS_PER_SECOND), MAX_CLOCK_REQUEST_ID)
@@ -179,12 +181,22 @@ class EventStore:
                 self._insert_event(fields)
 
     def close(self) -> None:
-        self._database.close()
+        self._is_closed = True
+        self._close_connection()
         if self._lock is not None:
             self._lock.close()
 
     def repair_file(self) -> None:
-        """Replaces the file with one of its readable events. The others become undeliverable."""
+        """Replaces the file with one of its readable events. The others become undeliverable.
+
+        SQLite reports a failed read as corruption, so the damage must persist on new connections,
+        between plain reads of the whole file that succeed.
+        """
+        if not self._path:
+            return
+        self._reread_file()
+        if passes_integrity_check(self._database):
+            return
         repaired_path = self._path + "-repair"
         logger.error("path=%s is corrupt; copying its readable events to a new file", self._path)
         with suppress(FileNotFoundError):
@@ -197,15 +209,16 @@ class EventStore:
                     repaired.executemany(
                         "INSERT INTO events VALUES (?, ?, ?, ?, ?)", salvage_rows(self._database)
                     )
+                self._reread_file()
+                repaired_rows = repaired.execute("SELECT request_id, checksum FROM events")
+                if dict(repaired_rows) != {row[0]: row[2] for row in salvage_rows(self._database)}:
+                    raise sqlite3.OperationalError(f"two reads of path={self._path} differ")
             shutil.copymode(self._path, repaired_path)
             with suppress(OSError):
                 os.link(self._path, f"{self._path}.corrupt-{time.time_ns()}")
             # SQLite syncs the directory with the next journal, before it confirms another event.
-            self._database.close()
-            try:
-                os.replace(repaired_path, self._path)
-            finally:
-                self._database = open_database(self._path)
+            self._close_connection()
+            os.replace(repaired_path, self._path)
         finally:
             with suppress(FileNotFoundError):
                 os.remove(repaired_path)
@@ -213,10 +226,34 @@ class EventStore:
 
     def leak_connection(self) -> None:
         """For a forked child, in which closing would roll back the parent's transaction."""
-        ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._database))
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._connection))
         # The parent keeps the lock, which must not outlive it in this child.
         if self._lock is not None:
             self._lock.close()
+
+    @property
+    def _database(self) -> sqlite3.Connection:
+        """Connects on demand, so that the store outlasts a failed attempt."""
+        if self._is_closed:
+            raise sqlite3.ProgrammingError(f"the outbox at path={self._path} is closed")
+        if self._connection is None:
+            self._connection = open_database(self._path)
+        return self._connection
+
+    def _close_connection(self) -> None:
+        connection, self._connection = self._connection, None
+        if connection is not None:
+            connection.close()
+
+    def _reread_file(self) -> None:
+        """Discards SQLite's cache, and raises unless the disk returns every byte."""
+        self._close_connection()
+        try:
+            with open(self._path, "rb") as file:
+                while file.read(1 << 20):
+                    pass
+        except OSError as error:
+            raise sqlite3.OperationalError(f"cannot read path={self._path}: {error}") from error
 
     @repair_on_corruption
     def _load_state(self) -> None:
@@ -226,7 +263,7 @@ class EventStore:
         if tuple(owner) != self._owner:
             raise ValueError(f"path={self._path} has topic={owner[0]!r} client_id={owner[1]!r}")
         # A corrupt index can also hide events without an error.
-        if self._database.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
+        if not passes_integrity_check(self._database):
             raise sqlite3.DatabaseError(f"path={self._path} fails SQLite's integrity check")
         self._read_state()
 

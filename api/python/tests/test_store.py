@@ -139,6 +139,39 @@ class EventStoreTest(unittest.TestCase):
 
         self.assertEqual(sorted([*sent_ids, lost.request_id]), request_ids)
 
+    def test_reports_the_events_that_two_zeroed_pages_hide(self):
+        request_ids = self.create_file("outbox.db", 600)
+        content = self.path.read_bytes()
+        for byte_index in range(PAGE_BYTES, len(content) - PAGE_BYTES, PAGE_BYTES):
+            damaged = bytearray(content)
+            damaged[byte_index : byte_index + 2 * PAGE_BYTES] = bytes(2 * PAGE_BYTES)
+            self.path.write_bytes(damaged)
+            with self.subTest(byte_index=byte_index), self.open_store() as store:
+                reported_ids = set(self.drain_store(store))
+                reported_ids |= {event.request_id for event in store.list_undeliverable_events()}
+
+                self.assertTrue(0 in reported_ids or reported_ids == set(request_ids))
+
+    def test_keeps_an_intact_file_through_failures_that_resemble_corruption(self):
+        with self.open_store() as store:
+            request_ids = store.add_events([{"payload": "x"}] * 10)
+            corruption = sqlite3.DatabaseError("database disk image is malformed")
+            with (
+                mock.patch("chainlog.store.is_intact", side_effect=corruption),
+                mock.patch("builtins.open", side_effect=OSError("Input/output error")),
+                self.assertRaisesRegex(sqlite3.OperationalError, "cannot read"),
+            ):
+                store.read_batch(1)
+            for error in (corruption, MemoryError()):
+                with (
+                    mock.patch("chainlog.store.is_intact", side_effect=error),
+                    self.assertRaises(type(error)),
+                ):
+                    store.read_batch(1)
+
+            self.assertEqual(self.drain_store(store), request_ids)
+        self.assertEqual(list(self.path.parent.glob("*.corrupt-*")), [])
+
     def test_starts_a_new_file_above_the_request_ids_of_an_earlier_one(self):
         with mock.patch("time.time", return_value=time.time() - 86_400):
             earlier_ids = [self.create_file("earlier.db", 1)[0] for _ in range(20)]
