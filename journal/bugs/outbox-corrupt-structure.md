@@ -13,3 +13,4 @@
 A model tester found three losses in it. SQLite reports EIO as corruption, so 3 s of failed reads replaced an intact file with its cached pages. A `MemoryError` counted as corruption too. And with an index page and a table page both zeroed, nothing was listed.
 A repair now needs plain reads of the whole file before and after it, a failed integrity check on a new connection, and two equal salvages. A sector that stays unreadable therefore raises, and is not repaired. If neither the table nor the index can be read to its end, the request id 0 is listed for the events without a name.
 The tests are `test_keeps_an_intact_file_through_failures_that_resemble_corruption` and `test_reports_the_events_that_two_zeroed_pages_hide`.
+A repair without free space also prevented opening. The outbox now opens, sends what it can read, and repeats the repair at the next error or before it reports that nothing is pending (`test_sends_readable_events_while_a_repair_has_no_space`).

@@ -95,6 +95,7 @@ class EventStore:
         self._owner = (topic, client_id)
         self._connection: sqlite3.Connection | None = None
         self._is_closed = False
+        self._needs_repair = False
         self._stored_bytes = 0
         self._last_request_id = 0
         is_temporary = os.fspath(path) in ("", ":memory:")
@@ -151,7 +152,10 @@ class EventStore:
 
     @repair_on_corruption
     def has_pending_event(self) -> bool:
-        return self._query_number("SELECT 1 FROM events WHERE error_code IS NULL LIMIT 1") == 1
+        query = "SELECT 1 FROM events WHERE error_code IS NULL LIMIT 1"
+        if self._needs_repair and not self._query_number(query):
+            self.repair_file()
+        return self._query_number(query) == 1
 
     @repair_on_corruption
     def list_undeliverable_events(self) -> list[UndeliverableEvent]:
@@ -195,7 +199,8 @@ class EventStore:
         if not self._path:
             return
         self._reread_file()
-        if passes_integrity_check(self._database):
+        self._needs_repair = not passes_integrity_check(self._database)
+        if not self._needs_repair:
             return
         repaired_path = self._path + "-repair"
         logger.error("path=%s is corrupt; copying its readable events to a new file", self._path)
@@ -219,6 +224,7 @@ class EventStore:
             # SQLite syncs the directory with the next journal, before it confirms another event.
             self._close_connection()
             os.replace(repaired_path, self._path)
+            self._needs_repair = False
         finally:
             with suppress(FileNotFoundError):
                 os.remove(repaired_path)
@@ -264,7 +270,15 @@ class EventStore:
             raise ValueError(f"path={self._path} has topic={owner[0]!r} client_id={owner[1]!r}")
         # A corrupt index can also hide events without an error.
         if not passes_integrity_check(self._database):
-            raise sqlite3.DatabaseError(f"path={self._path} fails SQLite's integrity check")
+            try:
+                self.repair_file()
+            except sqlite3.OperationalError as error:
+                if not self._needs_repair:
+                    raise
+                # On a full disk, each event that can still be sent makes the next copy smaller.
+                logger.error("cannot repair path=%s yet: %s", self._path, error)
+                self._stored_bytes = os.path.getsize(self._path)
+                return
         self._read_state()
 
     def _read_state(self) -> None:

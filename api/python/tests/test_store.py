@@ -9,7 +9,7 @@ import sys
 import tempfile
 import time
 import unittest
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
 from unittest import mock
 
@@ -171,6 +171,24 @@ class EventStoreTest(unittest.TestCase):
 
             self.assertEqual(self.drain_store(store), request_ids)
         self.assertEqual(list(self.path.parent.glob("*.corrupt-*")), [])
+
+    def test_sends_readable_events_while_a_repair_has_no_space(self):
+        request_ids = self.create_file("outbox.db", 600)
+        content = self.path.read_bytes()
+        page_index = content.index(b'{"request_id":%d,' % request_ids[500]) // PAGE_BYTES
+        with open(self.path, "r+b") as file:
+            file.seek(page_index * PAGE_BYTES)
+            file.write(bytes(PAGE_BYTES))
+        full_disk = sqlite3.OperationalError("database or disk is full")
+        with ExitStack() as cleanup:
+            with mock.patch("chainlog.store.salvage_rows", side_effect=full_disk):
+                store = cleanup.enter_context(self.open_store())
+                sent_ids = list(store.read_batch(1 << 16))
+                store.record_results(sent_ids, {})
+            sent_ids += self.drain_store(store)
+            lost_ids = [event.request_id for event in store.list_undeliverable_events()]
+
+        self.assertEqual(sorted(sent_ids + lost_ids), request_ids)
 
     def test_starts_a_new_file_above_the_request_ids_of_an_earlier_one(self):
         with mock.patch("time.time", return_value=time.time() - 86_400):
