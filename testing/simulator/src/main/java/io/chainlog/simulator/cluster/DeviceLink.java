@@ -33,6 +33,8 @@ final class DeviceLink implements ClientConnection, SimulatedConnection {
   private final Network.Channel responses;
   private final Map<Integer, SentRequest> sentRequests = new HashMap<>();
   private @Nullable GatewayProcess acceptor;
+  private final boolean isFromGateway;
+  private long topicGeneration;
   private boolean closedAtClient;
   private boolean closedAtGateway;
 
@@ -44,6 +46,7 @@ final class DeviceLink implements ClientConnection, SimulatedConnection {
       Runnable closeHandler) {
     this.cluster = cluster;
     this.gateway = gateway;
+    this.isFromGateway = SimulatedCluster.isGateway(clientMachine);
     this.responseHandler = responseHandler;
     this.closeHandler = closeHandler;
     this.requests = cluster.getNetwork().openChannel(clientMachine, gateway.getName());
@@ -159,17 +162,23 @@ final class DeviceLink implements ClientConnection, SimulatedConnection {
     if (closedAtGateway) {
       return;
     }
+    // As in a ClientLink, only gateways see the topic generations.
+    long currentGeneration = isFromGateway ? process.getCore().getTable().getTopicGeneration() : 0;
     if (request instanceof Request.Hello hello) {
+      topicGeneration = currentGeneration;
       sendResponse(
           new Response.Welcome(
               request.correlationId(),
               process.getFollower().getClusterId(),
               gateway.getName(),
               EntryFormat.MAX_PAYLOAD_BYTES,
-              0,
+              topicGeneration,
               hello.options().selectGatewayOptions(),
               0,
               ""));
+    } else if (topicGeneration != currentGeneration) {
+      closeAtGateway(process);
+      sendReset();
     } else {
       process.getCore().handleRequest(this, request);
     }
