@@ -2,29 +2,18 @@ import ctypes
 import json
 import os
 import secrets
-import shutil
 import sqlite3
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
-from functools import wraps
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from typing import Any
+from zlib import crc32
 
-from .connection import logger
 from .errors import ChainlogError
 from .event import Event, decode_event
 from .journals import VERSION_MODULUS, rename_foreign_journals
 from .lock import lock_outbox
-from .salvage import (
-    CORRUPT_CODE,
-    CORRUPT_MESSAGE,
-    compute_checksum,
-    is_corruption,
-    is_intact,
-    passes_integrity_check,
-    salvage_rows,
-)
 
 # Not a WAL, which SQLite ends at its first damaged frame without an error. A persistent journal
 # also keeps its blocks, and without secure_delete a deletion writes few pages to it.
@@ -33,7 +22,6 @@ PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA synchronous = FULL;
 PRAGMA journal_mode = PERSIST;
 PRAGMA secure_delete = OFF;
-PRAGMA cell_size_check = ON;
 """
 SCHEMA = (
     "CREATE TABLE IF NOT EXISTS outbox (topic TEXT, client_id TEXT, last_request_id INTEGER)",
@@ -61,30 +49,6 @@ class UndeliverableEvent:
     message: str
 
 
-Parameters = ParamSpec("Parameters")
-Result = TypeVar("Result")
-
-
-def repair_on_corruption(
-    method: "Callable[Concatenate[EventStore, Parameters], Result]",
-) -> "Callable[Concatenate[EventStore, Parameters], Result]":
-    """Repeats a method of EventStore after the repair of a file that SQLite found corrupt."""
-
-    @wraps(method)
-    def call_method(
-        store: "EventStore", /, *arguments: Parameters.args, **options: Parameters.kwargs
-    ) -> Result:
-        try:
-            return method(store, *arguments, **options)
-        except Exception as error:
-            if not is_corruption(error):
-                raise
-        store.repair_file()
-        return method(store, *arguments, **options)
-
-    return call_method
-
-
 class EventStore:
     """The SQLite file of an outbox. It holds each event as its line of a batch. Not thread-safe."""
 
@@ -93,9 +57,6 @@ class EventStore:
     ) -> None:
         self._max_bytes = max_bytes
         self._owner = (topic, client_id)
-        self._connection: sqlite3.Connection | None = None
-        self._is_closed = False
-        self._needs_repair = False
         self._stored_bytes = 0
         self._last_request_id = 0
         is_temporary = os.fspath(path) in ("", ":memory:")
@@ -103,19 +64,18 @@ class EventStore:
         with ExitStack() as cleanup:
             self._lock = None if is_temporary else cleanup.enter_context(lock_outbox(self._path))
             rename_foreign_journals(self._path)
-            cleanup.callback(self._close_connection)
+            self._database = open_database(self._path)
+            cleanup.callback(self._database.close)
             self._load_state()
             cleanup.pop_all()
         clock_id = min(int(time.time() * REQUEST_IDS_PER_SECOND), MAX_CLOCK_REQUEST_ID)
         self._last_request_id = max(self._last_request_id, clock_id)
         self._last_request_id += secrets.randbelow(MAX_REQUEST_ID_GAP)
 
-    @repair_on_corruption
     def add_events(self, events: Sequence[dict[str, Any]]) -> list[int]:
         with self._begin_transaction():
             return [self._insert_event(fields) for fields in events]
 
-    @repair_on_corruption
     def read_batch(self, max_bytes: int) -> dict[int, bytes]:
         """Returns the oldest pending lines by request id: at least one, if one is pending."""
         lines: dict[int, bytes] = {}
@@ -127,7 +87,7 @@ class EventStore:
         with closing(self._database.execute(query, (MAX_BATCH_EVENT_COUNT,))) as rows:
             for request_id, line, checksum in rows:
                 if not is_intact(request_id, line, checksum):
-                    corrupt[request_id] = ChainlogError(CORRUPT_CODE, CORRUPT_MESSAGE)
+                    corrupt[request_id] = ChainlogError("CHECKSUM_MISMATCH", "the file is corrupt")
                 elif (max_bytes := max_bytes - len(line) - len(b"\n")) < 0 and lines:
                     break
                 else:
@@ -135,7 +95,6 @@ class EventStore:
         self.record_results([], corrupt)
         return lines
 
-    @repair_on_corruption
     def record_results(self, sent_ids: Sequence[int], refusals: dict[int, ChainlogError]) -> None:
         if sent_ids:
             with self._begin_transaction():
@@ -150,14 +109,9 @@ class EventStore:
                         (error.code, str(error), request_id),
                     )
 
-    @repair_on_corruption
     def has_pending_event(self) -> bool:
-        query = "SELECT 1 FROM events WHERE error_code IS NULL LIMIT 1"
-        if self._needs_repair and not self._query_number(query):
-            self.repair_file()
-        return self._query_number(query) == 1
+        return self._query_number("SELECT 1 FROM events WHERE error_code IS NULL LIMIT 1") == 1
 
-    @repair_on_corruption
     def list_undeliverable_events(self) -> list[UndeliverableEvent]:
         rows = self._database.execute(
             "SELECT * FROM events WHERE error_code IS NOT NULL ORDER BY request_id"
@@ -172,7 +126,6 @@ class EventStore:
             for request_id, line, checksum, error_code, message in rows
         ]
 
-    @repair_on_corruption
     def replace_undeliverable_event(
         self, request_id: int, replacements: Sequence[dict[str, Any]]
     ) -> None:
@@ -185,106 +138,24 @@ class EventStore:
                 self._insert_event(fields)
 
     def close(self) -> None:
-        self._is_closed = True
-        self._close_connection()
+        self._database.close()
         if self._lock is not None:
             self._lock.close()
 
-    def repair_file(self) -> None:
-        """Replaces the file with one of its readable events. The others become undeliverable.
-
-        SQLite reports a failed read as corruption, so the damage must persist on new connections,
-        between plain reads of the whole file that succeed.
-        """
-        if not self._path:
-            return
-        self._reread_file()
-        self._needs_repair = not passes_integrity_check(self._database)
-        if not self._needs_repair:
-            return
-        repaired_path = self._path + "-repair"
-        logger.error("path=%s is corrupt; copying its readable events to a new file", self._path)
-        with suppress(FileNotFoundError):
-            os.remove(repaired_path)
-        try:
-            with closing(sqlite3.connect(repaired_path)) as repaired:
-                repaired.executescript("PRAGMA journal_mode = OFF; PRAGMA synchronous = FULL")
-                with repaired:
-                    create_tables(repaired, self._owner, self._last_request_id)
-                    repaired.executemany(
-                        "INSERT INTO events VALUES (?, ?, ?, ?, ?)", salvage_rows(self._database)
-                    )
-                self._reread_file()
-                repaired_rows = repaired.execute("SELECT request_id, checksum FROM events")
-                if dict(repaired_rows) != {row[0]: row[2] for row in salvage_rows(self._database)}:
-                    raise sqlite3.OperationalError(f"two reads of path={self._path} differ")
-            shutil.copymode(self._path, repaired_path)
-            with suppress(OSError):
-                os.link(self._path, f"{self._path}.corrupt-{time.time_ns()}")
-            # SQLite syncs the directory with the next journal, before it confirms another event.
-            self._close_connection()
-            os.replace(repaired_path, self._path)
-            self._needs_repair = False
-        finally:
-            with suppress(FileNotFoundError):
-                os.remove(repaired_path)
-        self._read_state()
-
     def leak_connection(self) -> None:
         """For a forked child, in which closing would roll back the parent's transaction."""
-        ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._connection))
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._database))
         # The parent keeps the lock, which must not outlive it in this child.
         if self._lock is not None:
             self._lock.close()
 
-    @property
-    def _database(self) -> sqlite3.Connection:
-        """Connects on demand, so that the store outlasts a failed attempt."""
-        if self._is_closed:
-            raise sqlite3.ProgrammingError(f"the outbox at path={self._path} is closed")
-        if self._connection is None:
-            self._connection = open_database(self._path)
-        return self._connection
-
-    def _close_connection(self) -> None:
-        connection, self._connection = self._connection, None
-        if connection is not None:
-            connection.close()
-
-    def _reread_file(self) -> None:
-        """Discards SQLite's cache, and raises unless the disk returns every byte."""
-        self._close_connection()
-        try:
-            with open(self._path, "rb") as file:
-                while file.read(1 << 20):
-                    pass
-        except OSError as error:
-            raise sqlite3.OperationalError(f"cannot read path={self._path}: {error}") from error
-
-    @repair_on_corruption
     def _load_state(self) -> None:
         with self._begin_transaction():
-            create_tables(self._database, self._owner, 0)
+            create_tables(self._database, self._owner)
         *owner, self._last_request_id = self._database.execute("SELECT * FROM outbox").fetchone()
         if tuple(owner) != self._owner:
             raise ValueError(f"path={self._path} has topic={owner[0]!r} client_id={owner[1]!r}")
-        # A corrupt index can also hide events without an error.
-        if not passes_integrity_check(self._database):
-            try:
-                self.repair_file()
-            except sqlite3.OperationalError as error:
-                if not self._needs_repair:
-                    raise
-                # On a full disk, each event that can still be sent makes the next copy smaller.
-                logger.error("cannot repair path=%s yet: %s", self._path, error)
-                self._stored_bytes = os.path.getsize(self._path)
-                return
-        self._read_state()
-
-    def _read_state(self) -> None:
         self._stored_bytes = self._query_number("SELECT sum(length(line)) FROM events")
-        highest_id = self._query_number("SELECT max(request_id) FROM events WHERE line != x''")
-        self._last_request_id = max(self._last_request_id, highest_id)
         self._reserve_journal()
 
     def _reserve_journal(self) -> None:
@@ -335,7 +206,6 @@ class EventStore:
 def open_database(path: str) -> sqlite3.Connection:
     database = sqlite3.connect(path, timeout=0, check_same_thread=False)
     try:
-        database.text_factory = lambda text: text.decode(errors="replace")
         database.executescript(SETTINGS)
         database.execute(f"PRAGMA user_version = {secrets.randbelow(VERSION_MODULUS):d}")
     except BaseException:
@@ -344,13 +214,20 @@ def open_database(path: str) -> sqlite3.Connection:
     return database
 
 
-def create_tables(
-    database: sqlite3.Connection, owner: tuple[str, str], last_request_id: int
-) -> None:
+def create_tables(database: sqlite3.Connection, owner: tuple[str, str]) -> None:
     for statement in SCHEMA:
         database.execute(statement)
     database.execute(
         "INSERT OR IGNORE INTO outbox (rowid, topic, client_id, last_request_id)"
-        " VALUES (1, ?, ?, ?)",
-        (*owner, last_request_id),
+        " VALUES (1, ?, ?, 0)",
+        owner,
     )
+
+
+def compute_checksum(request_id: int, line: bytes) -> int:
+    return crc32(line, crc32(str(request_id).encode()))
+
+
+def is_intact(request_id: int, line: object, checksum: int) -> bool:
+    """SQLite has no checksums of its own in the database file."""
+    return isinstance(line, bytes) and compute_checksum(request_id, line) == checksum
