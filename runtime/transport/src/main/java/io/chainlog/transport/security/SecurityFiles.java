@@ -78,16 +78,17 @@ public final class SecurityFiles {
   /**
    * An id may be any string, so no line can be refused as malformed. Each line and each word before
    * its comment counts, because a comment, a quote or a separator must not leave a credential
-   * valid. An empty file is refused, because an interrupted copy leaves one.
+   * valid. An empty or zeroed file is refused, because an interrupted copy leaves one.
    */
   static Set<String> readRevokedIds(Path file) throws IOException {
     if (Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
       return Set.of();
     }
     List<String> lines = SecurityFileReader.readLines(file);
-    if (lines.isEmpty()) {
+    if (lines.isEmpty() || lines.stream().anyMatch(line -> line.contains("\0"))) {
       throw new IOException(
-          file + " is empty; copy it again, or leave a # comment in it to revoke nothing");
+          file
+              + " is empty or has zero bytes; copy it again, or leave a # comment in it to revoke nothing");
     }
     return lines.stream()
         .filter(line -> !line.startsWith("#"))

@@ -366,10 +366,12 @@ class CredentialTest {
 
   @Test
   void refusesToStartWithAnEmptyRevocationFile() throws IOException {
-    Files.writeString(memberDirectory.resolve("revoked-credentials"), "");
+    for (String content : List.of("", "\0".repeat(40), "other\n\0\0\0")) {
+      Files.writeString(memberDirectory.resolve("revoked-credentials"), content);
 
-    assertThatThrownBy(() -> SecurityContext.loadContext(security.getConfig()))
-        .hasMessageContaining("revoked-credentials is empty");
+      assertThatThrownBy(() -> SecurityContext.loadContext(security.getConfig()))
+          .hasMessageContaining("revoked-credentials is empty");
+    }
   }
 
   @Test
