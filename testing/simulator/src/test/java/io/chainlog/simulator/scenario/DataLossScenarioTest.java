@@ -1,6 +1,7 @@
 package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ChainMember;
@@ -21,6 +22,7 @@ import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
@@ -240,12 +242,26 @@ class DataLossScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  @ExpectedFailure(bug = "last-entries-of-sole-survivor", message = "hidden entries")
   void servesNoLostEntryAfterAdoptionOfOnlyTheMemberThatHasRegainedIt() {
     OffsetRange lost = regainLostRangeOnTail();
+
+    Throwable failure = catchThrowable(() -> checkAdoptionOfOnlyTheTail(lost));
+
+    assertThat(String.valueOf(failure)).as("hidden entries").doesNotContain("hid the committed");
+    assertThat(failure).isNull();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void servesNoLostEntryAfterAdoptionOfOnlyAMemberThatHasStoredItsCommitOffset() {
+    OffsetRange lost = regainLostRangeOnTail();
+    runFor(2_000);
+    checkAdoptionOfOnlyTheTail(lost);
+  }
+
+  private void checkAdoptionOfOnlyTheTail(OffsetRange lost) {
     SimulatedNode tail = getMembers().getLast();
     operator.setAdoptsNodeState(true);
-    // Without a table, only the stored commit offset confirms the survivor's last entries.
-    runFor(2_000);
 
     cluster.getNodes().forEach(SimulatedNode::crashProcess);
     cluster.getNodes().stream().filter(node -> !node.equals(tail)).forEach(SimulatedNode::wipeDisk);
