@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.chainlog</groupId>
     <artifactId>chainlog-parent</artifactId>
-    <version>1.2.0</version>
+    <version>1.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>chainlog-kafka</artifactId>
