@@ -1,0 +1,6 @@
+# former-archive-url (open): a cluster's own archive of 1.2.0 is refused
+
+- **Found by:** A model tester of the fixes for 1.3.0.
+- **Symptom:** All topics had left the URL before an archiver of 1.3.0 ran. When it was set again, archivers took it for another cluster's.
+- **Cause:** Release 1.2.0 recorded no writer.
+- **State:** Not tried, and no test. Accepting a URL with a topic id of this cluster would admit a drill, which has the same ids.
