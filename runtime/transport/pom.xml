@@ -65,6 +65,12 @@
       <version>1.87</version>
     </dependency>
     <dependency>
+      <groupId>io.chainlog</groupId>
+      <artifactId>chainlog-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.awaitility</groupId>
       <artifactId>awaitility</artifactId>
       <scope>test</scope>

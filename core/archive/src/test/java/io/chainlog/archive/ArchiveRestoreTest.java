@@ -3,6 +3,7 @@ package io.chainlog.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.chainlog.archive.format.ExpiryMarkers;
 import io.chainlog.archive.format.IdSummary;
@@ -30,6 +31,7 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.archive.ArchivedIds;
 import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.TopicNames;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -340,6 +342,26 @@ class ArchiveRestoreTest extends ArchiveFixture {
     ArchivedLog archive = ArchivedLog.openHistory(store, snapshots.createJob().getLocation(), 1);
     assertThat(planner.planLog(archive, untilMs).end().offset()).isEqualTo(1);
     assertThat(planner.planLog(archive, Long.MAX_VALUE).end().offset()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "offline-objects", message = "failure of the expiry")
+  void expiresObjectsWhoseBoundaryIsOffline() {
+    for (int index = 0; index < 8; index++) {
+      log.appendBatches(1);
+      log.uploadAll(store);
+    }
+    log.trimOffset = log.getEndOffset() - 1;
+    long beforeMs = log.batches.get(3).getTimestampMs();
+    listNames(1).subList(0, 5).forEach(name -> store.setOffline(name.formatKey()));
+
+    Throwable failure = catchThrowable(() -> expireEntries(beforeMs));
+
+    if (failure != null) {
+      assertThat(failure).hasMessageContaining("is offline");
+    }
+    assertThat(failure).as("failure of the expiry").isNull();
+    assertThat(listNames(1)).hasSizeLessThan(8);
   }
 
   private long expireEntries(long beforeMs) {

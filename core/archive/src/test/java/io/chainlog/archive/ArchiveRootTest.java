@@ -2,6 +2,7 @@ package io.chainlog.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.chainlog.archive.format.StoredHistory;
 import io.chainlog.archive.read.ArchiveEnds;
@@ -15,6 +16,7 @@ import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.admin.ArchivedLogStatus;
 import io.chainlog.cluster.archive.EndQuery;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,18 @@ class ArchiveRootTest extends ArchiveFixture {
     var query = new EndQuery(new ArchiveSearch(5, List.of(), 0), 5, 39, epochs, 48, 48, 48);
     assertThat(ArchiveEnds.findContinuation(store, ModelLog.LOCATION, 0, query).position())
         .isEqualTo(new LogPosition(2, 60));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "archive-unmounted-at-start", message = "keys below the mount point")
+  void createsNoArchiveBelowAMountPointWhenItsUrlIsSetAgain() {
+    log.historyId = 2;
+    log.digest = ArchivedLogStatus.NEW_URL_DIGEST;
+
+    Throwable failure = catchThrowable(() -> log.uploadAll(markStore(mountPoint)));
+
+    assertThat(listKeys(mountPoint)).as("keys below the mount point").isEmpty();
+    assertThat(failure).isInstanceOf(ObjectStoreException.class);
   }
 
   private static ArchiveEnd findEnd(ObjectStore root) {

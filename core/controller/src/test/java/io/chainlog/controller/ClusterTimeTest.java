@@ -8,6 +8,7 @@ import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.controller.retention.ClockEstimator;
 import io.chainlog.controller.retention.RecordedTimeTracker;
+import io.chainlog.testkit.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -442,5 +443,25 @@ class ClusterTimeTest {
     cluster.runFor(3000);
 
     assertThat(node.clusterTime).isEqualTo(ClusterTime.PENDING);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "tied-clocks", message = "cluster time for appends")
+  void publishesTimeAfterColdStartOfTwoHostsWhoseClocksDifferByTwoSeconds() {
+    var cluster = new ModelCluster(2);
+    cluster.sendAdmin(new AdminRequest.CreateTopic(ModelCluster.TOPIC, 1, 2, 2, 0, 0));
+    cluster.runFor(3000);
+    byte[] snapshot = cluster.core.createSnapshot();
+    cluster.core.handleLeadershipLoss();
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.scheduler.skipTime(100_000);
+    ModelNode node = cluster.nodes.getFirst();
+    node.clockSkewMs = 2000;
+
+    cluster.restartControllers(snapshot);
+    cluster.nodes.forEach(ModelNode::startProcess);
+    cluster.runFor(60_000);
+
+    assertThat(node.clusterTime).as("cluster time for appends").isNotEqualTo(ClusterTime.PENDING);
   }
 }

@@ -6,6 +6,7 @@ import io.chainlog.cluster.CatalogRecord;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.Quota;
 import io.chainlog.cluster.TableStamp;
+import io.chainlog.cluster.TopicConfig;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminCondition;
 import io.chainlog.cluster.admin.AdminRequest;
@@ -1126,6 +1127,24 @@ class RestoreTest {
     cluster.runFor(5000);
 
     assertThat(cluster.getStatus().halt()).contains("whose decisions the leader lacks");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "topic-admin-keeps-suspension", message = "active age limit")
+  void resumesSuspendedAgeLimitThatConfigureTopicSetsAgain() {
+    cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, 24_000, false));
+    List.of(tail, spare).forEach(node -> node.paused = true);
+    cluster.restartControllers(cluster.core.createSnapshot());
+    cluster.runFor(25_000);
+    List.of(tail, spare).forEach(node -> node.paused = false);
+    cluster.runFor(5000);
+    assertThat(cluster.listTopics().getFirst().ageLimitSuspended()).isTrue();
+
+    var request =
+        new AdminRequest.ConfigureTopic(ModelCluster.TOPIC, TopicConfig.NONE, null, 24_000L, false);
+    assertThat(cluster.sendAdmin(request)).isInstanceOf(AdminResponse.Result.class);
+
+    assertThat(cluster.listTopics().getFirst().hasActiveAgeLimit()).as("active age limit").isTrue();
   }
 
   /** An adoption changes only the end of each reservation. */

@@ -3,6 +3,9 @@ package io.chainlog.replication.append;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.replication.MemoryLimits;
+import io.chainlog.testkit.ExpectedFailure;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,6 +88,26 @@ final class AppendBudgetTest {
     assertThat(other.hasCapacity(/* isBulk= */ true, 0)).isFalse();
     stalled.addBytes(2 << 20);
     assertThat(stalled.blocksOtherLogs()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "stalled-logs-fill-budget", message = "capacity of a log that can commit")
+  void admitsOtherLogsAfterTwoGroupsOfLogsHaveStalled() {
+    var budget = new AppendBudget(new MemoryLimits(128 << 20));
+    for (int faultIndex = 0; faultIndex < 2; faultIndex++) {
+      List<AppendBudget.Account> accounts =
+          Stream.generate(budget.uncommitted::openAccount).limit(64).toList();
+      for (AppendBudget.Account account : accounts) {
+        while (account.hasCapacity()) {
+          account.addBytes(APPEND_BYTES);
+        }
+      }
+      accounts.forEach(account -> account.setStalled(true));
+    }
+
+    assertThat(budget.uncommitted.openAccount().hasCapacity())
+        .as("capacity of a log that can commit")
+        .isTrue();
   }
 
   private static long fillAccount(AppendBudget.Limit limit) {

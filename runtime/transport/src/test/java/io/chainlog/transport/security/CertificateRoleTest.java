@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.platform.SecurityFileReader;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,6 +102,17 @@ class CertificateRoleTest {
       assertThatThrownBy(() -> trust.checkServerTrusted(readChain(gatewayDirectory), "UNKNOWN"))
           .hasMessageContaining("a gateway's certificate");
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "gateway-any-client-id", message = "coverage of an unrelated client id")
+  void coversNoUnrelatedClientIdWithTheDefaultGatewayCertificate() throws IOException {
+    Permissions permissions =
+        ClusterAuthority.readGatewayScope(gatewayDirectory).createPermissions();
+
+    assertThat(permissions.coversClientId("billing"))
+        .as("coverage of an unrelated client id")
+        .isFalse();
   }
 
   private static X509Certificate[] readChain(Path securityDirectory) throws IOException {

@@ -3,6 +3,7 @@ package io.chainlog.transport.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.nimbusds.jose.crypto.MACSigner;
@@ -10,6 +11,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.TopicNames;
+import io.chainlog.testkit.ExpectedFailure;
 import io.chainlog.transport.security.AuthenticationException.Reason;
 import io.chainlog.transport.security.Permissions.Action;
 import java.io.IOException;
@@ -453,6 +455,26 @@ class CredentialTest {
       assertThat(node.createKeyManager().getCertificateChain("")).isEqualTo(expectedChain);
     }
     SecurityContext.loadContext(security.getConfig(), "Node-5.nodes.test").close();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "deleted-revocation-file", message = "refusal after the restart")
+  void acceptsNoRevokedTokenAfterAStartWithoutTheRevocationFile() throws IOException {
+    var issued = authority.issueCredential(TRUCK, VALIDITY);
+    Path file =
+        Files.writeString(memberDirectory.resolve("revoked-credentials"), issued.claims().id());
+    await().untilAsserted(() -> assertRefused(issued.token(), "revoked"));
+    Files.delete(file);
+
+    Throwable failure =
+        catchThrowable(
+            () -> {
+              try (var restarted = SecurityContext.loadContext(security.getConfig())) {
+                restarted.authenticateClient(issued.token());
+              }
+            });
+
+    assertThat(failure).as("refusal after the restart").isNotNull();
   }
 
   private String signFutureToken(Duration delay) throws Exception {

@@ -12,6 +12,7 @@ import io.chainlog.simulator.fault.FalseSuspicions;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.WireClient;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -439,6 +440,25 @@ class DetectionScenarioTest extends LoadScenario {
     runFor(12_000);
 
     assertThat(getChain().epoch()).isEqualTo(1);
+  }
+
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "false-late-reports", message = "head after false reports")
+  void keepsBusyHeadIfAClientWithoutAppendsReportsRejections() {
+    startBusyChain();
+    var reporter = new WireClient(cluster, "reporting-client");
+    String address = SimulatedCluster.formatAddress(nodeA.getName());
+
+    runLoad(
+        7_000,
+        elapsedMs -> {
+          if (elapsedMs % 500 == 0) {
+            reporter.sendRequest(
+                nodeB, id -> new Request.ReportLateAppend(id, LOG_ID, address, 500, false, true));
+          }
+        });
+
+    assertThat(getMembers().getFirst()).as("head after false reports").isEqualTo(nodeA);
   }
 
   private void assertFewRecruitmentsWhileSuspicionFlaps(SimulatedNode suspect) {

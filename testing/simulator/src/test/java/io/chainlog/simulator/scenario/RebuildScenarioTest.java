@@ -1,19 +1,33 @@
 package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.chainlog.client.LogName;
+import io.chainlog.client.LogRange;
+import io.chainlog.client.checkpoint.CheckpointStatus;
+import io.chainlog.client.core.ClientCore;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.NodeProcess;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.invariant.RequestKey;
+import io.chainlog.simulator.runtime.Network;
+import io.chainlog.simulator.workload.ClientMachine;
+import io.chainlog.simulator.workload.Payloads;
+import io.chainlog.storage.format.StoreFile;
 import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Replicas from {@code node rebuild}, whose first markers were in deleted files. */
@@ -181,6 +195,87 @@ class RebuildScenarioTest extends Scenario {
     assertRecovery();
     assertThat(log.getLostRanges()).isEmpty();
     assertThat(operator.listDivergedNodes()).isEmpty();
+  }
+
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "checkpoint-lag-counts-gap", message = "lag after the trim")
+  void countsNoTrimmedGapInTheLagOfACheckpoint() throws IOException {
+    startChain(2);
+    createTrimmedHistory();
+    long checkpointOffset = log.getCommitOffset();
+    resumeFromRebuiltReplica();
+    appendEntries(5);
+    runFor(2000);
+    ClientCore reader =
+        new ClientMachine(cluster, "reader", Duration.ofMinutes(2)).createClient("reader");
+    assertThat(queryLag(reader, checkpointOffset)).isEqualTo(6);
+
+    operator.sendRequest(
+        new AdminRequest.TrimLog(Operator.TOPIC, 0, log.getCommitOffset() - 1, false));
+    runFor(5000);
+
+    assertThat(queryLag(reader, checkpointOffset)).as("lag after the trim").isEqualTo(6);
+  }
+
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "lost-range-ids", message = "duplicate of the retry")
+  void keepsRequestIdsOfUnreachableHolderBehindRebuiltReference() throws IOException {
+    startChain(3);
+    runFor(3000);
+    nodeC.wipeDisk();
+    byte[] entry = Payloads.encodeEntry(new RequestKey("retrying-client", 0), 0);
+    appendEntries(1);
+    assertThat(waitForResponse(sendEntry(nodeA, entry))).isInstanceOf(Response.Acknowledged.class);
+    appendEntries(200);
+    long firstKeptOffset = log.getCommitOffset();
+    appendPastCache();
+    // The holder imports the request ids, but copies no old entry.
+    SimulatedNode holder = cluster.addNode();
+    dropMessagesTo(holder, PeerMessage.FetchReply.class);
+    waitUntil("the holder is a member", () -> isListedAs(holder, ChainMember.State.SYNCING));
+    appendEntries(5);
+    runFor(3000);
+    assertThat(getReplica(holder).hasHighestRequestIds()).isTrue();
+    holder.crashProcess();
+    appendEntries(5);
+    log.recordDestruction(List.of(new OffsetRange(0, firstKeptOffset)));
+
+    network.dropMessages(
+        (from, _, message) -> from.equals(holder.getName()) && message instanceof PeerMessage);
+    Network.Rule copyBlocker = dropMessagesTo(nodeC, PeerMessage.class);
+    nodeC.startProcess();
+    runFor(2000);
+    nodeA.wipeDisk();
+    for (String name : nodeB.getDirectory().listFiles()) {
+      StoreFile file = StoreFile.parseName(name);
+      if (file != null && file.isClientRun()) {
+        nodeB.getDirectory().deleteFile(name);
+      }
+    }
+    StoreRebuilds.rebuildStore(nodeB, firstKeptOffset, loop.getRandom());
+    log.recordRebuiltHead();
+    List.of(nodeA, holder).forEach(SimulatedNode::startProcess);
+    runFor(10_000);
+    operator.acceptLostEnd(0, log.getCommitOffset(), Long.MAX_VALUE);
+    network.removeRule(copyBlocker);
+    runFor(10_000);
+    declareLostUntil("a range is given up", () -> !log.getLostRanges().isEmpty());
+    runFor(10_000);
+
+    List<Response> responses = sendEntry(getMembers().getFirst(), entry);
+    Throwable violation = catchThrowable(() -> waitForResponse(responses));
+
+    if (violation != null) {
+      assertThat(violation).hasMessageStartingWith("P2").hasMessageContaining("duplicates");
+    }
+    assertThat(violation).as("duplicate of the retry").isNull();
+    assertThat(responses.toString()).contains("REQUEST_EXPIRED");
+  }
+
+  private long queryLag(ClientCore reader, long checkpointOffset) {
+    CompletableFuture<LogRange> range = reader.getOffsetRange(new LogName(Operator.TOPIC, 0));
+    waitUntil("the range has arrived", range::isDone);
+    return new CheckpointStatus(OptionalLong.of(checkpointOffset), range.join()).getLag();
   }
 
   private void createTerms() {
