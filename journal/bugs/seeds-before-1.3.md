@@ -1,0 +1,10 @@
+# Four of 20,000 new seeds fail their recovery check (open)
+
+`testing/simulator/run --first-seed 131000000 --seeds 20000` on commit 3be0568e broke none of P1 to P8. Four seeds failed a check of the recovery. None is traced, and none has a scenario test.
+
+| Seeds | Failure | Suspected cause |
+| --- | --- | --- |
+| 131001914, 131005438 | A whole chain keeps two members in one site, although another site has none. | The new [wait for a holder](../holder-wait.md) |
+| 131004306, 131017396 | One client still waits 5 s after a gateway has lost its link to a head. | A case that the new [rule for gateways](../gateway-faults.md) misses. The check is new too. |
+
+Earlier, on 6e08dff3, 6,000 seeds from 130000000 had no failure.
