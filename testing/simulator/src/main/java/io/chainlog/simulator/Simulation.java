@@ -10,6 +10,7 @@ import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.cluster.SurvivorObserver;
 import io.chainlog.simulator.fault.FaultInjector;
+import io.chainlog.simulator.fault.HeavyTailedNoise;
 import io.chainlog.simulator.fault.IntermittentFault;
 import io.chainlog.simulator.fault.PermanentFault;
 import io.chainlog.simulator.fault.SiteFault;
@@ -42,6 +43,12 @@ public final class Simulation {
   /** Clients use gateways in one of this many seeds, unless those have an archive or an upgrade. */
   private static final int GATEWAY_SEED_PERIOD = 5;
 
+  /** One of this many seeds has {@link HeavyTailedNoise} until the end of its first faults. */
+  private static final int NOISE_SEED_PERIOD = 9;
+
+  /** Compresses minutes of noise into the seconds of a run. */
+  private static final double NOISE_INTENSITY = 10;
+
   private Simulation() {}
 
   /** Runs {@code seed}, and writes a line for each message and fault to {@code traceOutput}. */
@@ -63,7 +70,7 @@ public final class Simulation {
       boolean hasArchive = seed % ARCHIVE_SEED_PERIOD == 0;
       boolean hasGateways =
           seed % GATEWAY_SEED_PERIOD == 1 && !hasArchive && seed % UPGRADE_SEED_PERIOD != 0;
-      runPhases(cluster, hasArchive ? archive : null, hasGateways);
+      runPhases(cluster, hasArchive ? archive : null, hasGateways, seed % NOISE_SEED_PERIOD == 4);
     } catch (RuntimeException | Error thrown) {
       failure = thrown;
     }
@@ -85,7 +92,10 @@ public final class Simulation {
   }
 
   private static void runPhases(
-      SimulatedCluster cluster, @Nullable ArchiveWorkload archive, boolean hasGateways) {
+      SimulatedCluster cluster,
+      @Nullable ArchiveWorkload archive,
+      boolean hasGateways,
+      boolean hasNoise) {
     EventLoop loop = cluster.getLoop();
     if (loop.drawChance(0.5)) {
       cluster.setMinimumFailureTimeoutNanos(EventLoop.convertMillis(loop.drawLogUniform(2, 100)));
@@ -121,6 +131,10 @@ public final class Simulation {
         cluster.addGateway();
       }
     }
+    var noise = new HeavyTailedNoise(cluster);
+    if (hasNoise) {
+      noise.startNoise(NOISE_INTENSITY);
+    }
     if (loop.drawChance(0.5)) {
       loop.runFor(WARM_UP_NANOS);
     }
@@ -134,6 +148,7 @@ public final class Simulation {
           () -> finalizeUpgrade(loop, operator));
     }
     runFaultPhase(loop, faults);
+    noise.stopNoise();
     if (loop.drawChance(0.1)) {
       restoreControllers(cluster, operator, cluster.getConsensus()::restoreLog);
     }

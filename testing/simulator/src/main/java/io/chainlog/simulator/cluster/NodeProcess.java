@@ -354,8 +354,13 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
     NodeProcess peer = cluster.getNode(target.nodeId()).findProcess();
     if (peer != null && peer.identity.equals(target)) {
       Runnable delivery = () -> submitTask(() -> core.handlePeerMessage(target, echo));
-      peer.threads.submitEcho(
-          () -> getChannels(target.nodeId()).returnedEcho.sendUnreliably(echo, delivery));
+      Runnable reply =
+          () -> getChannels(target.nodeId()).returnedEcho.sendUnreliably(echo, delivery);
+      if (peer.runtime.isOnlyCoreThreadPreempted()) {
+        reply.run();
+      } else {
+        peer.threads.submitEcho(reply);
+      }
     }
   }
 

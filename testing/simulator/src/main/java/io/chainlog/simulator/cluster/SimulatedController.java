@@ -177,6 +177,11 @@ public final class SimulatedController implements ControllerEnvironment {
     return cluster.getLoop().getRandom().nextLong();
   }
 
+  public @Nullable SimulatedProcess findRuntime() {
+    ControllerProcess current = findProcess();
+    return current == null ? null : current.runtime();
+  }
+
   @Nullable ControllerProcess findProcess() {
     return process != null && process.runtime().isAlive() ? process : null;
   }

@@ -1,6 +1,7 @@
 package io.chainlog.simulator.cluster;
 
 import io.chainlog.gateway.GatewayCounts;
+import io.chainlog.simulator.runtime.SimulatedProcess;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,10 @@ public final class SimulatedGateway {
 
   public @Nullable GatewayProcess findProcess() {
     return process;
+  }
+
+  public @Nullable SimulatedProcess findRuntime() {
+    return process == null ? null : process.getRuntime();
   }
 
   public GatewayCounts getCounts() {

@@ -35,6 +35,7 @@ public final class SimulatedNode {
   private boolean hasDamagedEntry;
   private boolean syncFailureInjected;
   private boolean diskStalled;
+  private long diskStallEndNanos;
   private long diskLatencyNanos;
   private int changesUntilCrash;
   private boolean crashLosesPower;
@@ -80,6 +81,10 @@ public final class SimulatedNode {
 
   public boolean isRunning() {
     return runtime != null && runtime.isAlive();
+  }
+
+  public @Nullable SimulatedProcess findRuntime() {
+    return isRunning() ? runtime : null;
   }
 
   public boolean isDestroyed() {
@@ -282,6 +287,13 @@ public final class SimulatedNode {
     diskStalled = true;
   }
 
+  /** Stalls the disk for {@code durationNanos}, independently of {@link #restoreDisk}. */
+  public void stallDiskFor(long durationNanos) {
+    writeTrace("stall disk for durationNanos=" + durationNanos);
+    diskStallEndNanos =
+        Math.max(diskStallEndNanos, cluster.getLoop().getNowNanos() + durationNanos);
+  }
+
   public void setDiskLatencyNanos(long diskLatencyNanos) {
     writeTrace("diskLatencyNanos=" + diskLatencyNanos);
     this.diskLatencyNanos = diskLatencyNanos;
@@ -315,7 +327,7 @@ public final class SimulatedNode {
   }
 
   boolean isDiskStalled() {
-    return diskStalled;
+    return diskStalled || cluster.getLoop().getNowNanos() < diskStallEndNanos;
   }
 
   long getDiskLatencyNanos() {

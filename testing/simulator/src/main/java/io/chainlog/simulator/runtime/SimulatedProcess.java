@@ -30,6 +30,13 @@ public final class SimulatedProcess implements Scheduler {
   private Runnable stepListener = () -> {};
   private boolean alive = true;
   private boolean paused;
+
+  /**
+   * Preemptions are counted apart from {@code paused}, so that they never end an injected pause.
+   */
+  private int preemptionCount;
+
+  private int coreThreadPreemptionCount;
   private long wallClockStepMs;
   private boolean flushScheduled;
   private long inputCostNanos;
@@ -107,11 +114,45 @@ public final class SimulatedProcess implements Scheduler {
     paused = true;
   }
 
-  /** Runs the overdue timers before, after or between the inputs that arrived during the pause. */
   public void resumeProcess() {
     paused = false;
+    runOverdueTasks();
+  }
+
+  /** Stops all threads for {@code durationNanos}. */
+  public void preemptProcess(long durationNanos) {
+    preemptionCount++;
+    loop.schedule(
+        durationNanos,
+        () -> {
+          preemptionCount--;
+          runOverdueTasks();
+        });
+  }
+
+  /** Stops all inputs and timers for {@code durationNanos}, while echoes are still returned. */
+  public void preemptCoreThread(long durationNanos) {
+    coreThreadPreemptionCount++;
+    loop.schedule(
+        durationNanos,
+        () -> {
+          coreThreadPreemptionCount--;
+          runOverdueTasks();
+        });
+  }
+
+  public boolean isOnlyCoreThreadPreempted() {
+    return alive && !paused && preemptionCount == 0 && coreThreadPreemptionCount > 0;
+  }
+
+  private boolean isBlocked() {
+    return paused || preemptionCount > 0 || coreThreadPreemptionCount > 0;
+  }
+
+  /** Runs the overdue timers before, after or between the inputs that arrived during the pause. */
+  private void runOverdueTasks() {
     double timerProbability = loop.getRandom().nextInt(3) / 2.0;
-    while (alive && !paused && !(pausedTimers.isEmpty() && pausedInputs.isEmpty())) {
+    while (alive && !isBlocked() && !(pausedTimers.isEmpty() && pausedInputs.isEmpty())) {
       boolean timerFirst =
           pausedInputs.isEmpty() || (!pausedTimers.isEmpty() && loop.drawChance(timerProbability));
       runTask((timerFirst ? pausedTimers : pausedInputs).remove());
@@ -137,7 +178,7 @@ public final class SimulatedProcess implements Scheduler {
   }
 
   private void runOrQueue(Runnable task, ArrayDeque<Runnable> queue) {
-    if (alive && paused) {
+    if (alive && isBlocked()) {
       queue.add(task);
     } else if (alive) {
       runTask(task);
