@@ -27,11 +27,16 @@ final class SimulatedDisk implements StorageDirectory, StorageExecutor {
 
   private record Task(Runnable work, Runnable completion) {}
 
+  private static final int PAGE_BYTES = 4096;
+
   private final EventLoop loop;
   private final SimulatedProcess process;
   private final SimulatedNode node;
   private final MemoryDirectory directory;
   private final Map<TaskQueue, ArrayDeque<Task>> queues = new EnumMap<>(TaskQueue.class);
+
+  /** The whole pages that the running task has written. */
+  private long taskBytes;
 
   SimulatedDisk(EventLoop loop, SimulatedProcess process, SimulatedNode node) {
     this.loop = loop;
@@ -64,13 +69,19 @@ final class SimulatedDisk implements StorageDirectory, StorageExecutor {
       process.schedule(EventLoop.convertMillis(10), () -> startFirstTask(queue));
       return;
     }
+    taskBytes = 0;
     try {
       queue.getFirst().work.run();
     } catch (ProcessCrashError _) {
       return;
     }
+    DiskThrottle throttle = node.findDiskThrottle();
+    long throttleNanos =
+        throttle == null || taskBytes == 0
+            ? 0
+            : throttle.reserveBytes(taskBytes, loop.getNowNanos());
     process.schedule(
-        completionDelayNanos,
+        completionDelayNanos + throttleNanos,
         () -> {
           Task task = queue.remove();
           if (!queue.isEmpty()) {
@@ -131,6 +142,8 @@ final class SimulatedDisk implements StorageDirectory, StorageExecutor {
   @Override
   public void writeFile(String name, long position, List<byte[]> parts) throws IOException {
     getDirectoryForChange().writeFile(name, position, parts);
+    long endPosition = position + parts.stream().mapToLong(part -> part.length).sum();
+    taskBytes += (Math.ceilDiv(endPosition, PAGE_BYTES) - position / PAGE_BYTES) * PAGE_BYTES;
   }
 
   @Override

@@ -37,6 +37,7 @@ public final class SimulatedNode {
   private boolean diskStalled;
   private long diskStallEndNanos;
   private long diskLatencyNanos;
+  private @Nullable DiskThrottle diskThrottle;
   private int changesUntilCrash;
   private boolean crashLosesPower;
 
@@ -299,10 +300,21 @@ public final class SimulatedNode {
     this.diskLatencyNanos = diskLatencyNanos;
   }
 
+  /** Caps the disk's write bandwidth until {@link #restoreDisk}. */
+  public void setDiskThrottle(DiskThrottle throttle) {
+    writeTrace("throttle disk");
+    diskThrottle = throttle;
+  }
+
+  @Nullable DiskThrottle findDiskThrottle() {
+    return diskThrottle;
+  }
+
   /** Ends slowness, stalls, lack of space and failing syncs. Damage to files stays. */
   public void restoreDisk() {
     writeTrace("restore disk");
     diskStalled = false;
+    diskThrottle = null;
     changesUntilCrash = 0;
     diskLatencyNanos = cluster.getShape().diskLatencyNanos();
     directory.setCapacityBytes(UNLIMITED_CAPACITY_BYTES);

@@ -11,6 +11,7 @@ import io.chainlog.simulator.invariant.PromiseViolationError;
 import io.chainlog.simulator.invariant.ReferenceLog;
 import io.chainlog.simulator.invariant.RequestKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
@@ -27,6 +28,7 @@ public final class Device {
   private ReferenceLog log;
   private long submittedCount;
   private int pendingCount;
+  private int payloadBytes;
   private int acknowledgedCount;
 
   /**
@@ -53,6 +55,11 @@ public final class Device {
     log = cluster.getChecker().getLog(cluster.getChains().get(logName.index()).logId());
     retryableKeys.clear();
     refusedKeys.clear();
+  }
+
+  /** Pads all later payloads to {@code byteCount}. No append may be retried after a change. */
+  void setPayloadBytes(int byteCount) {
+    payloadBytes = byteCount;
   }
 
   public int getPendingCount() {
@@ -132,10 +139,11 @@ public final class Device {
 
   private void sendAppend(RequestKey key, Consumer<AppendResult> callback) {
     pendingCount++;
+    byte[] payload = Payloads.createPayload(key, 0);
     client.append(
         logName,
         key.requestId(),
-        Payloads.createPayload(key, 0),
+        payloadBytes == 0 ? payload : Arrays.copyOf(payload, payloadBytes),
         result -> {
           pendingCount--;
           acknowledgedCount += result.isAcknowledged() ? 1 : 0;

@@ -6,6 +6,7 @@ import io.chainlog.simulator.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /** Many devices, each on its own machine, that append in an open loop with uneven rates. */
 public final class Fleet {
@@ -39,15 +40,25 @@ public final class Fleet {
 
   /** Each device appends to one log of the running {@code cluster}. */
   public Fleet(SimulatedCluster cluster, int deviceCount) {
+    this(cluster, deviceCount, index -> index % cluster.getShape().logCount());
+  }
+
+  /** {@code logIndexOfDevice} maps the index of each device to that of its log. */
+  public Fleet(SimulatedCluster cluster, int deviceCount, IntUnaryOperator logIndexOfDevice) {
     this.cluster = cluster;
     this.loop = cluster.getLoop();
     for (int index = 0; index < deviceCount; index++) {
       var machine = new ClientMachine(cluster, MACHINE_PREFIX + index, Duration.ofMinutes(2));
       machines.add(machine);
-      int logIndex = index % cluster.getShape().logCount();
+      int logIndex = logIndexOfDevice.applyAsInt(index);
       devices.add(new Device(cluster, machine, machine.getName(), logIndex, number -> number));
     }
     cluster.addEpochListener(_ -> epochCount++);
+  }
+
+  /** Gives all later appends a payload of {@code byteCount}. */
+  public void setPayloadBytes(int byteCount) {
+    devices.forEach(device -> device.setPayloadBytes(byteCount));
   }
 
   /** Submits appends at random instants, whatever the backlog. */
