@@ -9,6 +9,7 @@ package io.chainlog.simulator.cluster;
  * @param writeNanos of one write to a socket
  * @param taskNanos of one request, timer or message on the core thread
  * @param entryNanos of one entry on each member, besides the message that carries it
+ * @param admissionNanos of one entry on the head, in addition
  */
 public record CostModel(
     int coreCount,
@@ -16,14 +17,16 @@ public record CostModel(
     long readNanos,
     long writeNanos,
     long taskNanos,
-    long entryNanos) {
+    long entryNanos,
+    long admissionNanos) {
   /** Fitted to the profile of 1 KB appends in journal/simulated-costs.md. */
   public static CostModel createMeasuredCosts(int coreCount) {
-    return new CostModel(coreCount, 360_000, 20_000, 20_000, 2_000, 6_000);
+    return new CostModel(coreCount, 360_000, 20_000, 20_000, 2_000, 6_000, 0);
   }
 
   CostModel withCoreCount(int count) {
-    return new CostModel(count, handshakeNanos, readNanos, writeNanos, taskNanos, entryNanos);
+    return new CostModel(
+        count, handshakeNanos, readNanos, writeNanos, taskNanos, entryNanos, admissionNanos);
   }
 
   /** A slower machine saturates at a lower rate, which takes fewer events to simulate. */
@@ -34,6 +37,7 @@ public record CostModel(
         readNanos * factor,
         writeNanos * factor,
         taskNanos * factor,
-        entryNanos * factor);
+        entryNanos * factor,
+        admissionNanos * factor);
   }
 }

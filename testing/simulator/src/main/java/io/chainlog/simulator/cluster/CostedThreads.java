@@ -8,6 +8,7 @@ import io.chainlog.replication.metrics.UtilizationMeter;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Processor;
 import io.chainlog.simulator.runtime.SimulatedProcess;
+import io.chainlog.simulator.runtime.StolenTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -120,6 +121,11 @@ final class CostedThreads implements NodeThreads {
   }
 
   @Override
+  public void setStolenTime(StolenTime stolenTime) {
+    processor.setStolenTime(stolenTime);
+  }
+
+  @Override
   public long getMonotonicNanos() {
     return runtime.getMonotonicNanos();
   }
@@ -147,8 +153,8 @@ final class CostedThreads implements NodeThreads {
             new UtilizationMeter.Sample(
                 nowNanos,
                 getBusyNanos(),
-                costs.coreCount() * nowNanos - processor.getBusyNanos(),
-                /* stealNanos= */ 0,
+                costs.coreCount() * nowNanos - processor.getBusyNanos() - processor.getStealNanos(),
+                processor.getStealNanos(),
                 coreThread.getBusyNanos()));
     if (runtime.isAlive()) {
       loop.schedule(UtilizationMeter.SAMPLE_INTERVAL_NANOS, this::sampleUtilization);
@@ -206,7 +212,9 @@ final class CostedThreads implements NodeThreads {
             default -> 0;
           };
       addInput(
-          new Input(costs.taskNanos() + entryCount * costs.entryNanos(), handler),
+          new Input(
+              costs.taskNanos() + entryCount * (costs.entryNanos() + costs.admissionNanos()),
+              handler),
           request instanceof Request.Hello);
     }
 

@@ -18,6 +18,7 @@ import io.chainlog.simulator.invariant.ObservedNode;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.runtime.SimulatedProcess;
+import io.chainlog.simulator.runtime.StolenTime;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
 import io.chainlog.storage.destruction.DestructionReason;
@@ -164,6 +165,11 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
   /** Lets another program keep one core busy until this process ends. */
   public void startCompetingThread() {
     threads.startCompetingThread();
+  }
+
+  /** Applies until this process ends, and only under a {@link CostModel}. */
+  public void setStolenTime(StolenTime stolenTime) {
+    threads.setStolenTime(stolenTime);
   }
 
   @Override

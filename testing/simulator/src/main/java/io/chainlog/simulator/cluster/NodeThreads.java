@@ -4,6 +4,7 @@ import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Scheduler;
+import io.chainlog.simulator.runtime.StolenTime;
 
 /** Decides when the work of a node process runs. Its timers are those of the core thread. */
 interface NodeThreads extends Scheduler {
@@ -41,4 +42,7 @@ interface NodeThreads extends Scheduler {
 
   /** Starts a thread of another program, which keeps one core busy. */
   void startCompetingThread();
+
+  /** Has no effect on threads whose work takes no processor time. */
+  default void setStolenTime(StolenTime stolenTime) {}
 }

@@ -176,6 +176,12 @@ public final class FaultInjector {
           timeline.injectTemporarily(
               () -> node.setInputCostNanos(loop.drawLogUniform(50_000, 5_000_000)),
               () -> node.setInputCostNanos(0));
+      case STOLEN_TIME -> {
+        var steal = new StealingHosts(cluster);
+        timeline.injectTemporarily(
+            () -> steal.setStealPercent(node, random.nextInt(10, 90)),
+            () -> steal.setStealPercent(node, 0));
+      }
       case CONGESTION ->
           timeline.injectTemporarily(
               () -> network.setCongestion(EventLoop.convertMillis(loop.drawLogUniform(2, 200))),

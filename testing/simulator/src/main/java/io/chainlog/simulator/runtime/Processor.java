@@ -13,6 +13,11 @@ public final class Processor {
   private final ArrayDeque<SimulatedThread> runQueue = new ArrayDeque<>();
   private int idleCoreCount;
   private long busyNanos;
+  private StolenTime stolenTime = StolenTime.NONE;
+  private long stealNanos;
+
+  /** The processor time, on any core, until the host next takes a core away. */
+  private long nanosUntilSteal = Long.MAX_VALUE;
 
   public Processor(EventLoop loop, int coreCount) {
     this.loop = loop;
@@ -24,8 +29,29 @@ public final class Processor {
     return busyNanos;
   }
 
+  /** Returns the time for which the host has withheld cores from finished tasks. */
+  public long getStealNanos() {
+    return stealNanos;
+  }
+
+  public void setStolenTime(StolenTime next) {
+    stolenTime = next;
+    nanosUntilSteal = next.drawRunNanos(loop.getRandom());
+  }
+
   public SimulatedThread createThread() {
     return new SimulatedThread();
+  }
+
+  /** Returns for how long the host interrupts a task of {@code costNanos}. */
+  private long drawStealNanos(long costNanos) {
+    long delayNanos = 0;
+    nanosUntilSteal -= costNanos;
+    while (nanosUntilSteal < 0) {
+      delayNanos += stolenTime.drawSliceNanos(loop.getRandom());
+      nanosUntilSteal += stolenTime.drawRunNanos(loop.getRandom());
+    }
+    return delayNanos;
   }
 
   private void assignCores() {
@@ -58,7 +84,13 @@ public final class Processor {
 
     private void startTask(long usedSliceNanos) {
       long costNanos = tasks.element().costNanos();
-      loop.schedule(costNanos, () -> finishTask(usedSliceNanos + costNanos));
+      long delayNanos = drawStealNanos(costNanos);
+      loop.schedule(
+          costNanos + delayNanos,
+          () -> {
+            stealNanos += delayNanos;
+            finishTask(usedSliceNanos + costNanos + delayNanos);
+          });
     }
 
     private void finishTask(long usedSliceNanos) {

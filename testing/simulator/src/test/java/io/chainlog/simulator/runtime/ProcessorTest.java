@@ -49,6 +49,18 @@ class ProcessorTest {
     assertThat(finishTimesMs).containsExactly(4L);
   }
 
+  @Test
+  void delaysTasksByTheStolenShareAndReportsIt() {
+    var processor = new Processor(loop, 2);
+    processor.setStolenTime(new StolenTime(75, MILLISECOND_NANOS));
+    submitTasks(processor.createThread(), 1000);
+    loop.runFor(10_000 * MILLISECOND_NANOS);
+
+    assertThat(finishTimesMs.getLast()).isBetween(3_700L, 4_300L);
+    assertThat(processor.getStealNanos() / MILLISECOND_NANOS)
+        .isEqualTo(finishTimesMs.getLast() - 1000);
+  }
+
   private void submitTasks(Processor.SimulatedThread thread, int taskCount) {
     for (int index = 0; index < taskCount; index++) {
       thread.submitTask(
