@@ -111,8 +111,17 @@ public final class KafkaGateway implements AutoCloseable {
     addGroupApis(apis, new GroupCoordinator(cluster, topicAdmin, metrics));
     var scheduler =
         new ProduceScheduler(cluster.loop(), produceMemory, ProduceApi::estimateEntryBytes);
-    listener = new KafkaListener(apis, cluster, security, scheduler, metrics, maxConnectionCount);
-    listener.startListening(config.address());
+    listener =
+        new KafkaListener(
+            apis,
+            cluster,
+            security,
+            scheduler,
+            metrics,
+            maxConnectionCount,
+            config.address(),
+            produce::getUnacknowledgedProgress);
+    listener.startListening();
   }
 
   /**
@@ -122,9 +131,7 @@ public final class KafkaGateway implements AutoCloseable {
   public CompletableFuture<Boolean> drainInput(boolean isFinal) {
     KafkaListener started = Objects.requireNonNull(listener);
     return CompletableFuture.allOf()
-        .thenComposeAsync(
-            _ -> started.drainConnections(isFinal, produce::getUnacknowledgedProgress),
-            cluster.loop());
+        .thenComposeAsync(_ -> started.drainConnections(isFinal), cluster.loop());
   }
 
   public KafkaMetrics getMetrics() {

@@ -12,6 +12,7 @@ import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaLoad;
 import io.chainlog.systemtest.support.KafkaSocket;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -145,6 +146,35 @@ final class KafkaUnacknowledgedIT {
     controller.startProcess();
 
     waitForValues("first", "second", "third");
+  }
+
+  /** kafkajs asks for another broker only after a failed connection. */
+  @Test
+  void refusesConnectionsWhileItIsCutOffAndKeepsBatches() throws IOException {
+    LocalProcess leader = startCluster(2);
+    String address = cluster.getKafkaAddress(leader);
+    // To the leader, this equals a partition from all servers.
+    List<LocalProcess> others =
+        List.of(cluster.getControllers().getFirst(), Clusters.fetchWholeChain(cluster).getLast());
+    try (var socket = new KafkaSocket(address)) {
+      sendValue(socket, "first");
+      waitForValues("first");
+      others.forEach(LocalProcess::pauseProcess);
+      socket.waitForControllerLoss();
+      sendValue(socket, "kept");
+    }
+
+    Clusters.createWait("a refused connection")
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> new KafkaSocket(address).close())
+                    .isInstanceOf(ConnectException.class));
+
+    others.forEach(LocalProcess::resumeProcess);
+    waitForValues("first", "kept");
+    Clusters.createWait("an accepted connection")
+        .ignoreExceptionsInstanceOf(ConnectException.class)
+        .untilAsserted(() -> new KafkaSocket(address).close());
   }
 
   @Test

@@ -41,6 +41,16 @@ public final class ChainConfirmation {
         .completeOnTimeout(false, CONFIRMATION_TIMEOUT_MS, TimeUnit.MILLISECONDS);
   }
 
+  /** Returns whether this server appears to be cut off, and its clients have another broker. */
+  public static CompletableFuture<Boolean> detectIsolation(
+      ClusterAccess cluster, ClusterView view) {
+    Broker localBroker = view.findLocalBroker();
+    boolean isInService = view.isOnGateway() ? localBroker != null : view.isCurrent();
+    return isInService || view.getBrokers().stream().allMatch(broker -> broker.equals(localBroker))
+        ? CompletableFuture.completedFuture(false)
+        : confirmChains(cluster, view).thenApply(isConfirmed -> !isConfirmed);
+  }
+
   /** A topic outside a gateway's certificate proves nothing, so the next ones replace it. */
   private static CompletableFuture<Boolean> confirmTopics(
       ClusterAccess cluster, ClusterView view, List<TopicDescriptor> topics) {

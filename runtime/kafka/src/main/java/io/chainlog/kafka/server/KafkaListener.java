@@ -1,12 +1,12 @@
 package io.chainlog.kafka.server;
 
 import io.chainlog.cluster.memory.MemoryBudget;
+import io.chainlog.kafka.cluster.ChainConfirmation;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.transport.InputBudget;
 import io.chainlog.transport.ListenAddress;
 import io.chainlog.transport.OutputBudget;
-import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +43,9 @@ public final class KafkaListener {
   private final KafkaConnection.Shared shared;
   private final int maxConnectionCount;
   private final Set<KafkaConnection> connections = new LinkedHashSet<>();
-  private @Nullable Channel serverChannel;
+  private final KafkaServerSocket serverSocket;
+  private final Supplier<BatchProgress> progressSupplier;
+  private boolean isIsolationCheckPending;
   private long nextLogNanos = System.nanoTime();
 
   public KafkaListener(
@@ -53,7 +54,9 @@ public final class KafkaListener {
       SecurityContext security,
       ProduceScheduler produceScheduler,
       KafkaMetrics metrics,
-      int maxConnectionCount) {
+      int maxConnectionCount,
+      ListenAddress address,
+      Supplier<BatchProgress> progressSupplier) {
     long directBytes = MemoryBudget.getProcessBudget().getPartialInputBytes();
     this.shared =
         new KafkaConnection.Shared(
@@ -65,13 +68,14 @@ public final class KafkaListener {
             new OutputBudget(directBytes),
             metrics);
     this.maxConnectionCount = maxConnectionCount;
+    this.progressSupplier = progressSupplier;
+    serverSocket = new KafkaServerSocket(security, address, cluster.loop(), this::acceptChannel);
   }
 
   /** Listens until the loop is shut down. */
-  public void startListening(ListenAddress address) throws IOException {
+  public void startListening() throws IOException {
     EventLoop loop = shared.cluster().loop();
-    serverChannel =
-        new Sockets(shared.security()).listenForClients(address, loop, loop, this::acceptChannel);
+    serverSocket.bindSocket();
     var _ = loop.scheduleWithFixedDelay(this::checkConnections, 1, 1, TimeUnit.SECONDS);
   }
 
@@ -80,24 +84,19 @@ public final class KafkaListener {
    * or all. Completes on the loop when their input is read and no such batch is unfinished, or
    * after a timeout. Runs on the loop.
    */
-  public CompletableFuture<Boolean> drainConnections(
-      boolean isFinal, Supplier<BatchProgress> progressSupplier) {
-    if (serverChannel != null) {
-      var _ = serverChannel.close();
-    }
-    return new Drain(isFinal, progressSupplier).pollProgress();
+  public CompletableFuture<Boolean> drainConnections(boolean isFinal) {
+    serverSocket.closeSocket();
+    return new Drain(isFinal).pollProgress();
   }
 
   private final class Drain {
     private final boolean isFinal;
-    private final Supplier<BatchProgress> progressSupplier;
     private final long startNanos = System.nanoTime();
     private long finishedCount;
     private long lastProgressMs;
 
-    Drain(boolean isFinal, Supplier<BatchProgress> progressSupplier) {
+    Drain(boolean isFinal) {
       this.isFinal = isFinal;
-      this.progressSupplier = progressSupplier;
     }
 
     CompletableFuture<Boolean> pollProgress() {
@@ -158,7 +157,39 @@ public final class KafkaListener {
     channel.pipeline().addLast(connection);
   }
 
+  /**
+   * kafkajs with {@code acks=0} reconnects to its broker without a Metadata request, and leaves it
+   * only if the connection fails. So a broker that is cut off and keeps such batches stops
+   * listening.
+   */
+  private void checkIsolation() {
+    if (!progressSupplier.get().hasUnfinished()) {
+      serverSocket.resumeListening();
+    } else if (!isIsolationCheckPending) {
+      isIsolationCheckPending = true;
+      var _ =
+          shared
+              .cluster()
+              .getView()
+              .thenCompose(view -> ChainConfirmation.detectIsolation(shared.cluster(), view))
+              .whenCompleteAsync(
+                  (isIsolated, failure) -> {
+                    isIsolationCheckPending = false;
+                    if (failure == null && isIsolated) {
+                      serverSocket.suspendListening();
+                      List.copyOf(connections).stream()
+                          .filter(KafkaConnection::hasUnacknowledgedInput)
+                          .forEach(KafkaConnection::shutDownOutput);
+                    } else {
+                      serverSocket.resumeListening();
+                    }
+                  },
+                  shared.cluster().loop());
+    }
+  }
+
   private void checkConnections() {
+    checkIsolation();
     if (!connections.isEmpty()) {
       var _ =
           shared
