@@ -17,7 +17,7 @@ A marker at the root solves the first only if nobody creates it below the mount 
 
 Controllers from a backup can still have the value. Their logs wait for the store after the adoption, so only the job of an active log creates the marker.
 The marker is `conditional-write-test`, which 1.2.0 wrote before any entry. A copy without it is accepted if it has topics.
-What remains: a volume that is unmounted when its URL is first set cannot be told from a directory that is meant to be the archive.
+What remains: a volume that is unmounted when its URL is first set cannot be told from a directory that is meant to be the archive, unless [`/etc/fstab` lists it](bugs/archive-unmounted-at-start.md).
 
 ## Who writes
 

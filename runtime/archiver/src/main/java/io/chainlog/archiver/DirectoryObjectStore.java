@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.store.ObjectStoreException;
 import io.chainlog.platform.DurableFiles;
+import io.chainlog.platform.MountTables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -33,8 +34,14 @@ final class DirectoryObjectStore implements ObjectStore {
 
   private final String url;
   private final Path root;
+  private final MountTables mounts;
 
   DirectoryObjectStore(String url) {
+    this(url, MountTables.SYSTEM);
+  }
+
+  DirectoryObjectStore(String url, MountTables mounts) {
+    this.mounts = mounts;
     this.url = url;
     this.root = Path.of(URI.create(url).getPath());
   }
@@ -42,6 +49,17 @@ final class DirectoryObjectStore implements ObjectStore {
   @Override
   public String getUrl() {
     return url;
+  }
+
+  /** A new archive has no marker yet, so only the mount tables reveal an absent volume. */
+  @Override
+  public void initializeRoot() {
+    try {
+      mounts.checkMounted(root);
+    } catch (IllegalArgumentException e) {
+      throw new ObjectStoreException(
+          "cannot create an archive at %s: %s".formatted(url, e.getMessage()), e);
+    }
   }
 
   /** Unlike rename(2), link(2) fails if its target exists. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.chainlog.archive.store.MarkedObjectStore;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.store.ObjectStoreException;
+import io.chainlog.platform.MountTables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +36,28 @@ class DirectoryObjectStoreTest extends ObjectStoreContract {
 
     assertThat(root.resolve(".uploads")).isEmptyDirectory();
     assertThat(store.listKeys("d/", "", 10)).containsExactly("d/a", "d/b");
+  }
+
+  @Test
+  void createsNoArchiveBelowAnUnmountedEntryOfTheFileSystemTable() throws IOException {
+    Path mountPoint = Files.createDirectory(directory.toRealPath().resolve("volume"));
+    String rootEntry = "/dev/a / ext4 rw 0 0\n";
+    String allEntries = rootEntry + "server:/export " + mountPoint + " nfs nofail 0 0\n";
+    var mounts =
+        new MountTables(
+            Files.writeString(directory.resolve("fstab"), allEntries),
+            Files.writeString(directory.resolve("mounts"), rootEntry));
+    String url = mountPoint.resolve("archive").toUri().toString();
+    var store = new MarkedObjectStore(new DirectoryObjectStore(url, mounts), 0);
+
+    assertThatThrownBy(store::initializeRoot)
+        .isInstanceOf(ObjectStoreException.class)
+        .hasMessageContaining("nothing is mounted");
+    assertThat(mountPoint).isEmptyDirectory();
+
+    Files.writeString(mounts.mountTable(), allEntries);
+    store.initializeRoot();
+    assertThat(store.createObject("topics/a/b", List.of())).isTrue();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.chainlog.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.chainlog.platform.MountTables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,15 +33,14 @@ final class DataDirectoriesTest {
     Path fileSystemTable =
         Files.writeString(directory.resolve("fstab"), "# comment\n\n" + root + disk);
     Path mountTable = Files.writeString(directory.resolve("mounts"), root);
+    var mounts = new MountTables(fileSystemTable, mountTable);
     String text = directory + "/data disk/node";
 
-    assertThatThrownBy(() -> DataDirectories.parsePath(text, fileSystemTable, mountTable))
+    assertThatThrownBy(() -> DataDirectories.parsePath(text, mounts))
         .hasMessageContaining("data disk, but nothing is mounted");
-    assertThat(DataDirectories.parsePath(directory + "/other", fileSystemTable, mountTable))
-        .hasFileName("other");
+    assertThat(DataDirectories.parsePath(directory + "/other", mounts)).hasFileName("other");
 
     Files.writeString(mountTable, root + disk);
-    assertThat(DataDirectories.parsePath(text, fileSystemTable, mountTable))
-        .isEqualTo(Path.of(text));
+    assertThat(DataDirectories.parsePath(text, mounts)).isEqualTo(Path.of(text));
   }
 }

@@ -34,6 +34,7 @@ public final class MarkedObjectStore implements ObjectStore {
   @Override
   public void initializeRoot() {
     if (!hasArchive()) {
+      store.initializeRoot();
       store.createObject(MARKER_KEY, List.of(MARKER_KEY.getBytes(UTF_8)));
     }
   }
