@@ -1130,7 +1130,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "topic-admin-keeps-suspension", message = "active age limit")
   void resumesSuspendedAgeLimitThatConfigureTopicSetsAgain() {
     cluster.sendAdmin(new AdminRequest.SetRetention(ModelCluster.TOPIC, 0, 24_000, false));
     List.of(tail, spare).forEach(node -> node.paused = true);
@@ -1140,8 +1139,14 @@ class RestoreTest {
     cluster.runFor(5000);
     assertThat(cluster.listTopics().getFirst().ageLimitSuspended()).isTrue();
 
+    cluster.sendAdmin(
+        new AdminRequest.ConfigureTopic(
+            ModelCluster.TOPIC, TopicConfig.NONE, null, 24_000L, false, false));
+    assertThat(cluster.listTopics().getFirst().ageLimitSuspended()).isTrue();
+
     var request =
-        new AdminRequest.ConfigureTopic(ModelCluster.TOPIC, TopicConfig.NONE, null, 24_000L, false);
+        new AdminRequest.ConfigureTopic(
+            ModelCluster.TOPIC, TopicConfig.NONE, null, 24_000L, false, true);
     assertThat(cluster.sendAdmin(request)).isInstanceOf(AdminResponse.Result.class);
 
     assertThat(cluster.listTopics().getFirst().hasActiveAgeLimit()).as("active age limit").isTrue();

@@ -145,7 +145,9 @@ public final class TopicOperations {
     }
     CompactionOperations.checkSettings(next);
     // Tools repeat a topic's configs periodically, which must not end a suspension.
-    if (topic.ageLimitSuspended() && retentionMs == topic.retentionMs()) {
+    if (topic.ageLimitSuspended()
+        && retentionMs == topic.retentionMs()
+        && !request.resumesAgeLimit()) {
       next = next.suspendAgeLimit(topic.ageLimitResumeTimeMs());
     }
     return AdminOutcome.createResult(

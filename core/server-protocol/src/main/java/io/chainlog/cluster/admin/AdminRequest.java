@@ -164,6 +164,8 @@ public sealed interface AdminRequest {
   /**
    * Changes the named settings and the retention limits together. A null limit stays as it is, and
    * 0 turns it off.
+   *
+   * @param resumesAgeLimit whether a suspension ends even if the age limit is unchanged
    */
   @SinceVersion(ClusterVersion.RELEASE_1_2)
   record ConfigureTopic(
@@ -171,7 +173,8 @@ public sealed interface AdminRequest {
       TopicConfig changes,
       @Nullable Long retentionBytes,
       @Nullable Long retentionMs,
-      boolean preview)
+      boolean preview,
+      @SinceVersion(ClusterVersion.RELEASE_1_3) boolean resumesAgeLimit)
       implements AdminRequest {}
 
   /** A {@code minSites} of 0 keeps the topic's value, as far as {@code minChainLength} allows. */

@@ -130,7 +130,12 @@ final class TopicConfigs {
                 "to change min.insync.replicas, run: chainlog topic set-chain-length");
           }
           return new AdminRequest.ConfigureTopic(
-              topic.name(), convertSettings(view, configs), retentionBytes, retentionMs, isPreview);
+              topic.name(),
+              convertSettings(view, configs),
+              retentionBytes,
+              retentionMs,
+              isPreview,
+              /* resumesAgeLimit= */ false);
         });
   }
 

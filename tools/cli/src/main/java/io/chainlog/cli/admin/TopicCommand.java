@@ -14,6 +14,7 @@ import io.chainlog.cluster.TopicConfig;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.launcher.AdminRequestException;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.KeyHashType;
 import io.chainlog.protocol.TopicNames;
@@ -223,7 +224,8 @@ public final class TopicCommand {
       }
       // A credential for one topic can read neither the present limits nor the status.
       connection.sendChange(
-          createRetentionChange(name, retention, change.isPreview()),
+          createRetentionChange(
+              name, retention, change.isPreview(), canResumeAgeLimit(connection, name, retention)),
           CheckpointEffects.describeRetention(
               connection, name, retention.getBytes(0), retention.getAgeMs(0)),
           output);
@@ -248,9 +250,31 @@ public final class TopicCommand {
         output);
   }
 
+  /** Below cluster version 5 the servers refuse that key, and this credential gets no status. */
+  private static boolean canResumeAgeLimit(
+      ConnectionOptions connection, String name, RetentionOptions retention) {
+    if (retention.age == null || retention.sizeBytes != null) {
+      return false;
+    }
+    try {
+      connection
+          .connectAdmin()
+          .sendRequest(
+              createRetentionChange(
+                  name, retention, /* isPreview= */ true, /* resumesAgeLimit= */ true),
+              AdminResponse.Result.class);
+      return true;
+    } catch (AdminRequestException exception) {
+      if (exception.getCode() == AdminResponse.Code.UNAVAILABLE) {
+        throw exception;
+      }
+      return false;
+    }
+  }
+
   /** Returns a request in which the controllers keep an omitted limit. */
   private static AdminRequest createRetentionChange(
-      String name, RetentionOptions retention, boolean isPreview) {
+      String name, RetentionOptions retention, boolean isPreview, boolean resumesAgeLimit) {
     if (retention.sizeBytes != null && retention.age != null) {
       return new AdminRequest.SetRetention(
           name, retention.getBytes(0), retention.getAgeMs(0), isPreview);
@@ -260,7 +284,8 @@ public final class TopicCommand {
         TopicConfig.createChanges(Map.of()),
         retention.sizeBytes,
         retention.age == null ? null : retention.getAgeMs(0),
-        isPreview);
+        isPreview,
+        resumesAgeLimit);
   }
 
   @Command(name = "set-config", description = "Change settings. An omitted one stays as it is.")
@@ -281,7 +306,8 @@ public final class TopicCommand {
             TopicConfig.createChanges(changes),
             /* retentionBytes= */ null,
             /* retentionMs= */ null,
-            change.isPreview()),
+            change.isPreview(),
+            /* resumesAgeLimit= */ false),
         output);
   }
 
