@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * A client's TCP connection to a node. The invariants check every response that the node writes.
  */
 public final class ClientLink implements ClientConnection, SimulatedConnection {
-  private static final String SYN = "syn";
   private static final String CLOSE = "close";
   private static final int RESPONSE_LIMIT_BYTES = 1 << 20;
   private static final int RESPONSE_LIMIT_MESSAGES = 20;
@@ -90,10 +89,10 @@ public final class ClientLink implements ClientConnection, SimulatedConnection {
           }
         };
     requests.sendReliably(
-        SYN,
+        Network.SYN,
         () -> {
           if (node.isRunning()) {
-            responses.sendReliably(SYN, finishConnect);
+            responses.sendReliably(Network.SYN, finishConnect);
           } else if (node.isPowered()) {
             sendReset();
           }

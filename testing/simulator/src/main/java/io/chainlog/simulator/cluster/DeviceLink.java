@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's TCP connection to a gateway. The invariants check every response that it writes. */
 final class DeviceLink implements ClientConnection, SimulatedConnection {
-  private static final String SYN = "syn";
   private static final String CLOSE = "close";
   private static final int RESPONSE_LIMIT_MESSAGES = 20;
 
@@ -62,11 +61,11 @@ final class DeviceLink implements ClientConnection, SimulatedConnection {
   @Override
   public void connectSocket(Runnable connectHandler) {
     requests.sendReliably(
-        SYN,
+        Network.SYN,
         () -> {
           if (gateway.findProcess() != null) {
             responses.sendReliably(
-                SYN,
+                Network.SYN,
                 () -> {
                   if (!closedAtClient) {
                     connectHandler.run();

@@ -22,7 +22,7 @@ public final class SimulatedGateway {
     return name;
   }
 
-  /** Returns the label that it registers. The faults of a site do not include its gateways. */
+  /** Returns the label that it registers. */
   public String getSiteLabel() {
     List<String> sites = cluster.getSites();
     return sites.isEmpty() ? "" : sites.get(cluster.getGateways().indexOf(this) % sites.size());

@@ -2,17 +2,19 @@ package io.chainlog.simulator.fault;
 
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedController;
+import io.chainlog.simulator.cluster.SimulatedGateway;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.RareState;
 import io.chainlog.simulator.runtime.Network;
 import java.util.List;
 
-/** A fault of all nodes and controllers of one site. */
+/** A fault of all nodes and controllers of one site, and optionally of its gateways. */
 public final class SiteFault {
   private final SimulatedCluster cluster;
   private final String site;
   private final List<SimulatedNode> nodes;
   private final List<SimulatedController> controllers;
+  private List<SimulatedGateway> gateways = List.of();
   private Runnable undo = () -> {};
 
   public SiteFault(SimulatedCluster cluster, String site) {
@@ -48,8 +50,19 @@ public final class SiteFault {
         .noneMatch(chain -> nodes.containsAll(cluster.getMembers(chain)));
   }
 
+  /** Extends the fault to the gateways of the site, unless it has all of them. */
+  public SiteFault includeGateways() {
+    List<SimulatedGateway> local =
+        cluster.getGateways().stream().filter(each -> each.getSiteLabel().equals(site)).toList();
+    gateways = local.size() < cluster.getGateways().size() ? local : List.of();
+    return this;
+  }
+
   public void startRandomFault() {
     cluster.countState(RareState.SITE_FAILURE);
+    if (!cluster.getGateways().isEmpty() && cluster.getLoop().drawChance(0.7)) {
+      includeGateways();
+    }
     if (cluster.getLoop().drawChance(0.5)) {
       cutPower();
     } else {
@@ -60,10 +73,12 @@ public final class SiteFault {
   public void cutPower() {
     cluster.getLoop().writeTrace(() -> "FAULT power loss in site " + site);
     nodes.forEach(SimulatedNode::losePower);
+    gateways.forEach(SimulatedGateway::losePower);
     controllers.forEach(controller -> controller.crashProcess(true));
     undo =
         () -> {
           nodes.forEach(SimulatedNode::startProcess);
+          gateways.forEach(SimulatedGateway::startProcess);
           controllers.forEach(SimulatedController::startProcess);
         };
   }
@@ -77,8 +92,7 @@ public final class SiteFault {
             .dropMessages(
                 (from, to, _) ->
                     isInSite(from) != isInSite(to)
-                        && !(keepsClients
-                            && (cluster.getSite(from).isEmpty() || cluster.getSite(to).isEmpty())));
+                        && !(keepsClients && (isClient(from) || isClient(to))));
     undo = () -> cluster.getNetwork().removeRule(rule);
   }
 
@@ -87,6 +101,14 @@ public final class SiteFault {
   }
 
   private boolean isInSite(String machine) {
-    return cluster.getSite(machine).equals(site);
+    return cluster.getSite(machine).equals(site)
+        || (!gateways.isEmpty()
+            && gateways.stream().anyMatch(each -> each.getName().equals(machine)));
+  }
+
+  /** Unless the fault includes gateways, they count as clients of all sites. */
+  private boolean isClient(String machine) {
+    return cluster.getSite(machine).isEmpty()
+        && (gateways.isEmpty() || !SimulatedCluster.isGateway(machine));
   }
 }

@@ -3,9 +3,11 @@ package io.chainlog.simulator.runtime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The links between machines. Rules block or drop traffic in one direction. */
 public final class Network {
@@ -28,6 +30,14 @@ public final class Network {
 
   private static final long MAX_STRAY_DELAY_NANOS = EventLoop.convertMillis(3_000);
 
+  /** Linux's first retransmission timeouts, each of which doubles at every repetition. */
+  private static final long DATA_TIMEOUT_NANOS = EventLoop.convertMillis(200);
+
+  private static final long SYN_TIMEOUT_NANOS = EventLoop.convertMillis(1_000);
+
+  /** The message that opens a connection, in both directions. */
+  public static final String SYN = "syn";
+
   /** A socket accepts this many unsent bytes before its process notices a backlog. */
   static final int KERNEL_UNSENT_BYTES = 512 << 10;
 
@@ -39,6 +49,7 @@ public final class Network {
   private final List<Rule> dropRules = new ArrayList<>();
   private final Map<Rule, Long> delayRules = new LinkedHashMap<>();
   private final List<Channel> blockedChannels = new ArrayList<>();
+  private final Set<String> backoffMachines = new HashSet<>();
   private double anomalyProbability;
   private long congestionNanos;
 
@@ -82,6 +93,14 @@ public final class Network {
     blockRules.remove(rule);
     dropRules.remove(rule);
     retransmitBlockedMessages();
+  }
+
+  /**
+   * Lets the blocked channels of {@code machine} resume only at TCP's next retransmission, as on a
+   * kernel without {@code TCP_RTO_MAX_MS}. Other channels resume as soon as their rule is removed.
+   */
+  public void enableRetransmissionBackoff(String machine) {
+    backoffMachines.add(machine);
   }
 
   /** Removes all rules, anomalies and congestion. */
@@ -132,9 +151,11 @@ public final class Network {
     var channels = List.copyOf(blockedChannels);
     blockedChannels.clear();
     for (Channel channel : channels) {
-      var packets = List.copyOf(channel.blockedPackets);
-      channel.blockedPackets.clear();
-      packets.forEach(packet -> channel.sendReliably(packet.message, packet.delivery));
+      if (backoffMachines.contains(channel.from) || backoffMachines.contains(channel.to)) {
+        loop.schedule(channel.computeRetransmissionDelayNanos(), channel::retransmitPackets);
+      } else {
+        channel.retransmitPackets();
+      }
     }
   }
 
@@ -152,6 +173,7 @@ public final class Network {
     private final String from;
     private final String to;
     private final ArrayDeque<Packet> blockedPackets = new ArrayDeque<>(2);
+    private long blockStartNanos;
     private final SharedLink.SendQueue uplinkQueue;
     private final SharedLink.SendQueue downlinkQueue;
     private long lastArrivalNanos;
@@ -185,6 +207,7 @@ public final class Network {
       if (!blockedPackets.isEmpty() || !isReachable(from, to, message)) {
         if (blockedPackets.isEmpty()) {
           blockedChannels.add(this);
+          blockStartNanos = loop.getNowNanos();
         }
         blockedPackets.add(new Packet(message, delivery));
         return;
@@ -193,6 +216,29 @@ public final class Network {
           uplinkQueue,
           message,
           () -> crossLink(downlinkQueue, message, () -> propagateMessage(message, delivery)));
+    }
+
+    private long computeRetransmissionDelayNanos() {
+      long timeoutNanos =
+          SYN.equals(blockedPackets.element().message)
+              ? SYN_TIMEOUT_NANOS
+              : DATA_TIMEOUT_NANOS + 3 * latencyNanos;
+      long retransmissionNanos = blockStartNanos + timeoutNanos;
+      while (retransmissionNanos < loop.getNowNanos()) {
+        timeoutNanos *= 2;
+        retransmissionNanos += timeoutNanos;
+      }
+      return retransmissionNanos - loop.getNowNanos();
+    }
+
+    private void retransmitPackets() {
+      long formerStartNanos = blockStartNanos;
+      var packets = List.copyOf(blockedPackets);
+      blockedPackets.clear();
+      packets.forEach(packet -> sendReliably(packet.message, packet.delivery));
+      if (blockedPackets.size() == packets.size()) {
+        blockStartNanos = formerStartNanos;
+      }
     }
 
     private static void crossLink(SharedLink.SendQueue queue, Object message, Runnable departure) {

@@ -36,6 +36,9 @@ public final class SimulatedWorkload {
       // Beside the gateways' devices, a second machine may use the nodes directly.
       boolean isDirect = index > 1 && !cluster.getGateways().isEmpty() && loop.drawChance(0.6);
       machines.add(new ClientMachine(cluster, "client" + index, appendTimeout, !isDirect));
+      if (loop.drawChance(0.5)) {
+        cluster.getNetwork().enableRetransmissionBackoff(machines.getLast().getName());
+      }
     }
     for (int index = logCount + random.nextInt(2); index > 0; index--) {
       devices.add(
