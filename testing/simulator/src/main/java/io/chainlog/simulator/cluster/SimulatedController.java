@@ -230,7 +230,9 @@ public final class SimulatedController implements ControllerEnvironment {
           });
     }
     if (cluster.getLoop().drawChance(SNAPSHOT_PROBABILITY)) {
-      runOnCore(core -> consensus.saveSnapshot(appliedCount, core.createSnapshot()));
+      // The task may run after further commands have been queued behind it.
+      int commandCount = appliedCount;
+      runOnCore(core -> consensus.saveSnapshot(commandCount, core.createSnapshot()));
     }
   }
 
