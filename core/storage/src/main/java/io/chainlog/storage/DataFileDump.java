@@ -1,7 +1,9 @@
 package io.chainlog.storage;
 
 import io.chainlog.protocol.MalformedDataException;
+import io.chainlog.storage.format.FileNumbers;
 import io.chainlog.storage.format.RecordScanner;
+import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.format.RowFileReader;
 import io.chainlog.storage.format.ScannedRecord;
 import io.chainlog.storage.format.StoreFile;
@@ -15,6 +17,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -26,7 +29,7 @@ public final class DataFileDump {
    * Passes each record of a data file, or of all data files in a directory, to {@code consumer}
    * with its file's name. Records that were later truncated, trimmed or moved are included.
    *
-   * @return the files that end with invalid bytes, or before the last batch of their index
+   * @return the files that end with invalid bytes, or provably before their last record
    * @throws IOException if {@code path} is neither a data file nor a directory that has one
    */
   public static List<String> dumpRecords(Path path, BiConsumer<String, ScannedRecord> consumer)
@@ -45,12 +48,20 @@ public final class DataFileDump {
         foundFile = true;
         try (var channel = FileChannel.open(candidate)) {
           var scanner = new RecordScanner(createSource(channel), file, channel.size());
+          boolean hasEndRecord = false;
           for (ScannedRecord record; (record = scanner.readRecord()) != null; ) {
             consumer.accept(file.name(), record);
+            hasEndRecord = record.frame().type() == RecordType.END;
           }
+          boolean lacksPadding =
+              scanner.getPosition() > 0 && scanner.getPosition() == channel.size();
           if (scanner.hasSkippedContent()
               || scanner.hasReadError()
-              || scanner.getPosition() < findLastBatchPosition(candidate, file)) {
+              || scanner.getPosition() < findLastBatchPosition(candidate, file)
+              || (file.kind() == StoreFile.Kind.STREAM
+                  && !hasEndRecord
+                  && (hasWrittenSuccessor(candidate, file)
+                      || (lacksPadding && isOpenFile(candidate, file))))) {
             incompleteFiles.add(file.name());
           }
         }
@@ -61,6 +72,42 @@ public final class DataFileDump {
           "path=" + path + " is not a data file under its original name, and contains none");
     }
     return incompleteFiles;
+  }
+
+  /** A process writes to its next stream file only after it has synced the END of this one. */
+  private static boolean hasWrittenSuccessor(Path dataPath, StoreFile file) throws IOException {
+    StoreFile next = StoreFile.createIdentity(file.storageId(), file.kind(), file.number() + 1);
+    // In format version 1, the name does not show whether the same process has written both.
+    if (FileNumbers.getGeneration(file.number()) == 0) {
+      return false;
+    }
+    try (var channel = FileChannel.open(dataPath.resolveSibling(next.name()))) {
+      return new RecordScanner(createSource(channel), next, channel.size()).readRecord() != null;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Returns whether it is the newest stream file of a data directory, which is preallocated beyond
+   * its last record. A checkpoint releases that space only from earlier files.
+   */
+  private static boolean isOpenFile(Path dataPath, StoreFile file) throws IOException {
+    List<StoreFile> siblings;
+    try (Stream<Path> paths = Files.list(Objects.requireNonNull(dataPath.getParent()))) {
+      siblings =
+          paths
+              .flatMap(
+                  path -> Stream.ofNullable(StoreFile.parseName(path.getFileName().toString())))
+              .filter(sibling -> sibling.storageId() == file.storageId())
+              .toList();
+    }
+    long sequence = FileNumbers.getSequence(file.number());
+    return siblings.stream().anyMatch(sibling -> sibling.kind() == StoreFile.Kind.CHECKPOINT)
+        && !siblings.contains(file.getCompanion())
+        && siblings.stream()
+            .filter(sibling -> sibling.kind() == StoreFile.Kind.STREAM)
+            .allMatch(sibling -> FileNumbers.getSequence(sibling.number()) <= sequence);
   }
 
   private static FileSource createSource(FileChannel channel) {

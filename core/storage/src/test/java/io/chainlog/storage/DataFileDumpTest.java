@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.storage.format.StoreFile;
 import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,23 +35,80 @@ final class DataFileDumpTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "dump-of-cut-file", message = "incomplete files")
   void reportsFileWithoutIndexThatIsCutAtARecord() throws IOException {
-    var fixture = new StoreFixture(1, StorageOptions.DEFAULT);
-    fixture.appendUpTo(fixture.store.openLog(3), 2);
-    String name = fixture.listFiles(".data").getLast();
-    var bytes = new byte[(int) fixture.disk.getFileSize(name)];
-    fixture.disk.readFile(name, 0, bytes);
-    Files.write(path.resolve(name), bytes);
-    var endPositions = new ArrayList<Integer>();
-    DataFileDump.dumpRecords(path, (_, record) -> endPositions.add(record.getEndPosition()));
+    String name = copyStore(createFixture()).getLast();
+    assertThat(DataFileDump.dumpRecords(path, (_, _) -> {})).isEmpty();
 
-    Files.write(
-        path.resolve(name), Arrays.copyOf(bytes, endPositions.get(endPositions.size() - 2)));
+    removeLastRecord(name, /* keepsLength= */ false);
+
+    assertThat(DataFileDump.dumpRecords(path, (_, _) -> {})).containsExactly(name);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "dump-of-cut-file", message = "incomplete files")
+  void reportsNewestFileThatIsZeroedFromARecord() throws IOException {
+    String name = copyStore(createFixture()).getLast();
+
+    removeLastRecord(name, /* keepsLength= */ true);
 
     assertThat(DataFileDump.dumpRecords(path, (_, _) -> {}))
         .as("incomplete files")
         .containsExactly(name);
+  }
+
+  @Test
+  void reportsEarlierFileWithoutIndexThatIsZeroedFromARecord() throws IOException {
+    StoreFixture fixture = createFixture();
+    LogStore log = fixture.store.openLog(3);
+    log.trimTo(1);
+    fixture.runUntil(() -> fixture.listFiles(".stream.index").size() == 1);
+    fixture.appendUpTo(log, 4);
+    String name = copyStore(fixture).getFirst();
+    Files.delete(path.resolve(fixture.listFiles(".stream.index").getFirst()));
+    assertThat(DataFileDump.dumpRecords(path, (_, _) -> {})).isEmpty();
+
+    removeLastRecord(name, /* keepsLength= */ true);
+
+    assertThat(DataFileDump.dumpRecords(path, (_, _) -> {})).containsExactly(name);
+  }
+
+  @Test
+  void acceptsFilesThatRestartsHaveEnded() throws IOException {
+    StoreFixture fixture = createFixture();
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      fixture.losePowerAndRestart();
+      fixture.runFor(10_000);
+      copyStore(fixture);
+      assertThat(DataFileDump.dumpRecords(path, (_, _) -> {})).isEmpty();
+      fixture.appendUpTo(fixture.store.openLog(3), 3 + restartCount);
+    }
+  }
+
+  private static StoreFixture createFixture() {
+    var fixture = new StoreFixture(1, StorageOptions.DEFAULT);
+    fixture.appendUpTo(fixture.store.openLog(3), 2);
+    return fixture;
+  }
+
+  /** Returns the names of the data files, in order. */
+  private List<String> copyStore(StoreFixture fixture) throws IOException {
+    for (String name : fixture.disk.listFiles()) {
+      if (StoreFile.parseName(name) != null) {
+        var bytes = new byte[(int) fixture.disk.getFileSize(name)];
+        fixture.disk.readFile(name, 0, bytes);
+        Files.write(path.resolve(name), bytes);
+      }
+    }
+    return fixture.listFiles(".data").stream().sorted().toList();
+  }
+
+  private void removeLastRecord(String name, boolean keepsLength) throws IOException {
+    Path file = path.resolve(name);
+    var endPositions = new ArrayList<Integer>();
+    DataFileDump.dumpRecords(file, (_, record) -> endPositions.add(record.getEndPosition()));
+    byte[] bytes = Files.readAllBytes(file);
+    byte[] prefix = Arrays.copyOf(bytes, endPositions.get(endPositions.size() - 2));
+    Files.write(file, keepsLength ? Arrays.copyOf(prefix, bytes.length) : prefix);
   }
 
   @Test

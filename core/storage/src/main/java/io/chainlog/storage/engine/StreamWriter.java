@@ -273,7 +273,8 @@ final class StreamWriter {
     write.parts.add(part);
     position += part.length;
     write.endPosition = position;
-    if (position > allocatedBytes) {
+    // DataFileDump takes a file that ends with its last record for a cut one.
+    if (position >= allocatedBytes) {
       int stepBytes = Math.clamp(position, MIN_ALLOCATION_BYTES, MAX_ALLOCATION_BYTES);
       allocatedBytes = position + (int) Math.min(stepBytes, runtime.options().dataFileBytes());
       write.newFileSize = allocatedBytes;
