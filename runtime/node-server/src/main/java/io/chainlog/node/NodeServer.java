@@ -116,6 +116,7 @@ public final class NodeServer implements AutoCloseable {
         DiskDirectory.openDirectory(
             config.dataDirectory(), /* fillsZeros= */ !config.oversubscribed());
     resources.addResource(directory);
+    security.trackRevocations(config.dataDirectory());
     CompletableFuture<Boolean> stopRequest = resources.getStopRequest();
     var coreLoop = new NodeLoop("core", CORE_INTERVAL_NANOS, stopRequest);
 

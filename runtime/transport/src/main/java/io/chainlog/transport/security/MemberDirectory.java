@@ -34,6 +34,10 @@ final class MemberDirectory {
   private final AtomicInteger keyGeneration = new AtomicInteger();
   private final AtomicInteger revocationGeneration = new AtomicInteger();
   private volatile String memberToken;
+
+  /** The marker of {@link #trackRevocations}, until it exists. */
+  private @Nullable Path absentMarkerFile;
+
   private Instant nextWarningTime = Instant.MIN;
 
   MemberDirectory(
@@ -84,10 +88,38 @@ final class MemberDirectory {
     return memberToken;
   }
 
+  /**
+   * Creates {@code markerFile} once a credential is revoked, and throws if it exists without the
+   * revocation file. That file is optional, so nothing else shows its deletion to a new process.
+   */
+  synchronized void trackRevocations(Path markerFile) throws IOException {
+    if (!DurableFiles.isPresent(markerFile)) {
+      absentMarkerFile = markerFile;
+      recordRevocations();
+    } else if (revokedIds.getValue().isEmpty() && !DurableFiles.isPresent(revocationFile)) {
+      throw new IOException(
+          revocationFile
+              + " is absent, but this server has had revocations; copy it again, or create it with a # comment to revoke nothing");
+    }
+  }
+
+  /** After a failure, as on a full disk, each reload tries again. */
+  private void recordRevocations() {
+    if (absentMarkerFile != null && !revokedIds.getValue().isEmpty()) {
+      try {
+        DurableFiles.writeFile(absentMarkerFile, new byte[0]);
+        absentMarkerFile = null;
+      } catch (IOException e) {
+        LOGGER.debug("Cannot create markerFile={}: {}", absentMarkerFile, e.toString());
+      }
+    }
+  }
+
   synchronized void reloadIfChanged() {
     if (revokedIds.reloadIfChanged(this::checkRevocationsPresent)) {
       revocationGeneration.incrementAndGet();
     }
+    recordRevocations();
     boolean tlsReloaded = tls.reloadIfChanged(_ -> checkSameAuthority());
     boolean keysReloaded = credentialKeys.reloadIfChanged(_ -> checkSameAuthority());
     if (tlsReloaded || keysReloaded) {

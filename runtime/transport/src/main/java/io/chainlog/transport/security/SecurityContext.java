@@ -94,6 +94,13 @@ public final class SecurityContext implements AutoCloseable {
     return context;
   }
 
+  /** Refuses a start without the revocation file, if {@code dataDirectory} has run with one. */
+  public void trackRevocations(Path dataDirectory) throws IOException {
+    if (member != null) {
+      member.trackRevocations(dataDirectory.resolve("has-revocations"));
+    }
+  }
+
   public CredentialClock getClock() {
     return clock;
   }

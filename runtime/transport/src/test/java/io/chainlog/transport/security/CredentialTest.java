@@ -11,7 +11,6 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.TopicNames;
-import io.chainlog.testkit.ExpectedFailure;
 import io.chainlog.transport.security.AuthenticationException.Reason;
 import io.chainlog.transport.security.Permissions.Action;
 import java.io.IOException;
@@ -458,23 +457,31 @@ class CredentialTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "deleted-revocation-file", message = "refusal after the restart")
-  void acceptsNoRevokedTokenAfterAStartWithoutTheRevocationFile() throws IOException {
+  void acceptsNoRevokedTokenAfterAStartWithoutTheRevocationFile() throws Exception {
+    Path dataDirectory = Files.createDirectory(directory.resolve("data"));
+    security.trackRevocations(dataDirectory);
     var issued = authority.issueCredential(TRUCK, VALIDITY);
     Path file =
         Files.writeString(memberDirectory.resolve("revoked-credentials"), issued.claims().id());
-    await().untilAsserted(() -> assertRefused(issued.token(), "revoked"));
+    security.reloadIfChanged();
+    assertRefused(issued.token(), "revoked");
     Files.delete(file);
 
     Throwable failure =
         catchThrowable(
             () -> {
               try (var restarted = SecurityContext.loadContext(security.getConfig())) {
+                restarted.trackRevocations(dataDirectory);
                 restarted.authenticateClient(issued.token());
               }
             });
 
-    assertThat(failure).as("refusal after the restart").isNotNull();
+    assertThat(failure).hasMessageContaining("revoked-credentials is absent");
+    Files.writeString(file, "# none\n");
+    try (var restarted = SecurityContext.loadContext(security.getConfig())) {
+      restarted.trackRevocations(dataDirectory);
+      assertThat(restarted.authenticateClient(issued.token()).id()).isEqualTo(issued.claims().id());
+    }
   }
 
   private String signFutureToken(Duration delay) throws Exception {
