@@ -18,8 +18,7 @@ final class RequestIdHolders {
   /** Returns a live holder from which {@code reference} has yet to import ids of {@code lost}. */
   static @Nullable ReplicaView findHolder(ChainView view, ReplicaView reference, LostRanges lost) {
     ReplicaReport own = reference.report();
-    // A rebuilt reference imports no ids before its lost ranges are given up.
-    if (own == null || own.rebuilt() || reference.canBeHead() || lost.isEmpty()) {
+    if (own == null || reference.canBeHead() || lost.isEmpty()) {
       return null;
     }
     List<OffsetRange> ranges = OffsetRanges.mergeRanges(lost.ranges(), lost.idRanges());
@@ -28,7 +27,8 @@ final class RequestIdHolders {
       if (report == null || !holder.node().isLive() || holder.isDiverged() || !holder.canBeHead()) {
         continue;
       }
-      boolean hasAllIds = report.commitOffset() >= ranges.getLast().toOffset();
+      // A rebuilt reference imports no ids before its lost ranges are given up.
+      boolean hasAllIds = !own.rebuilt() && report.commitOffset() >= ranges.getLast().toOffset();
       // No report shows the import of only some ids, so an answer of the holder stands for it.
       boolean isUnreached =
           report.commitOffset() > ranges.getFirst().fromOffset()
