@@ -2,28 +2,36 @@ package io.chainlog.client;
 
 import io.chainlog.protocol.LogGap;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A log holds the offsets from {@code startOffset} to {@code latestOffset} (exclusive), except its
  * {@code gaps}, which are in ascending order. Only an accepted data loss or a compaction leaves
- * one.
+ * one. {@code trimmedGaps} are the lost ends in its trimmed or compacted part.
  */
-public record LogRange(long startOffset, long latestOffset, List<LogGap> gaps) {
+public record LogRange(
+    long startOffset, long latestOffset, List<LogGap> gaps, List<LogGap> trimmedGaps) {
+  public LogRange(long startOffset, long latestOffset, List<LogGap> gaps) {
+    this(startOffset, latestOffset, gaps, List.of());
+  }
+
   public LogRange(long startOffset, long latestOffset) {
     this(startOffset, latestOffset, List.of());
   }
 
   /** Counts the offsets between the bounds, without those that were skipped after a lost end. */
   public long countEntries(long fromOffset, long toOffset) {
-    long entryCount = toOffset - fromOffset;
-    for (LogGap gap : gaps) {
-      if (gap.kind() == LogGap.Kind.END) {
-        entryCount -=
-            Math.max(
-                0, Math.min(toOffset, gap.toOffset()) - Math.max(fromOffset, gap.fromOffset()));
-      }
-    }
-    return entryCount;
+    return toOffset
+        - fromOffset
+        - Stream.concat(trimmedGaps.stream(), gaps.stream())
+            .filter(gap -> gap.kind() == LogGap.Kind.END)
+            .mapToLong(
+                gap ->
+                    Math.max(
+                        0,
+                        Math.min(toOffset, gap.toOffset())
+                            - Math.max(fromOffset, gap.fromOffset())))
+            .sum();
   }
 
   /** Returns {@code offset}, or the end of the gap of a lost end that contains it. */

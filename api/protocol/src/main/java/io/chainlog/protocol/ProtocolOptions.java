@@ -12,6 +12,7 @@ public record ProtocolOptions(int bits) {
   private static final int STREAM_DECLARATIONS = 0x10;
   private static final int QUOTAS = 0x20;
   private static final int SITE_LABEL = 0x40;
+  private static final int TRIMMED_GAPS = 0x80;
 
   /** A node refuses a connection without these, which only the client of release 1.0.0 lacks. */
   public static final ProtocolOptions REQUIRED =
@@ -23,7 +24,12 @@ public record ProtocolOptions(int bits) {
 
   public static final ProtocolOptions ALL =
       new ProtocolOptions(
-          RELEASE_1_1.bits | GRANTED_OPTIONS | STREAM_DECLARATIONS | QUOTAS | SITE_LABEL);
+          RELEASE_1_1.bits
+              | GRANTED_OPTIONS
+              | STREAM_DECLARATIONS
+              | QUOTAS
+              | SITE_LABEL
+              | TRIMMED_GAPS);
 
   /** Returns whether {@link ErrorCode#REQUEST_UNDECIDABLE} may be sent. */
   public boolean hasUndecidableRequests() {
@@ -54,6 +60,11 @@ public record ProtocolOptions(int bits) {
   /** Returns whether {@link Response.Welcome} names the server's site. */
   public boolean hasSiteLabel() {
     return hasGrantedOptions() && (bits & SITE_LABEL) != 0;
+  }
+
+  /** Returns whether {@link Response.OffsetRange} lists the gaps that a trim has passed. */
+  public boolean hasTrimmedGaps() {
+    return hasGrantedOptions() && (bits & TRIMMED_GAPS) != 0;
   }
 
   /** Returns the options that a node of this release grants to a request for these. */

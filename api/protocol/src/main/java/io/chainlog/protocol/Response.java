@@ -86,12 +86,17 @@ public sealed interface Response {
 
   /**
    * The log holds the offsets from {@code startOffset} to {@code latestOffset} (exclusive), except
-   * {@code gaps}.
+   * {@code gaps}. {@code trimmedGaps} are the lost ends in its trimmed or compacted part.
    */
-  record OffsetRange(int correlationId, long startOffset, long latestOffset, List<LogGap> gaps)
+  record OffsetRange(
+      int correlationId,
+      long startOffset,
+      long latestOffset,
+      List<LogGap> gaps,
+      List<LogGap> trimmedGaps)
       implements Response {
     public OffsetRange(int correlationId, long startOffset, long latestOffset) {
-      this(correlationId, startOffset, latestOffset, List.of());
+      this(correlationId, startOffset, latestOffset, List.of(), List.of());
     }
   }
 

@@ -101,16 +101,11 @@ public final class ResponseCodec {
       beginFrame(output, OFFSET_RANGE, correlationId)
           .writeLong(range.startOffset())
           .writeLong(range.latestOffset());
-      if (options.hasGrantedOptions() && !range.gaps().isEmpty()) {
-        output.writeInt(range.gaps().size());
-        range
-            .gaps()
-            .forEach(
-                gap ->
-                    output
-                        .writeLong(gap.fromOffset())
-                        .writeLong(gap.toOffset())
-                        .writeByte(gap.kind().getCode()));
+      if (options.hasTrimmedGaps() && !range.trimmedGaps().isEmpty()) {
+        writeGaps(output, range.gaps());
+        writeGaps(output, range.trimmedGaps());
+      } else if (options.hasGrantedOptions() && !range.gaps().isEmpty()) {
+        writeGaps(output, range.gaps());
       }
     } else if (response instanceof Response.RequestIdPage page) {
       Fields.writeSizedBytes(beginFrame(output, REQUEST_ID_PAGE, correlationId), page.rows());
@@ -157,7 +152,8 @@ public final class ResponseCodec {
               id,
               frame.readLong(),
               frame.readLong(),
-              frame.isReadable() ? readList(frame, ResponseCodec::readGap) : List.of());
+              readOptionalGaps(frame),
+              readOptionalGaps(frame));
       case QUERY_RESULT -> new Response.QueryResult(id, frame.readLong());
       case REQUEST_ID_PAGE ->
           new Response.RequestIdPage(
@@ -193,6 +189,17 @@ public final class ResponseCodec {
           "Welcome has options=%#x without their own bit".formatted(options.bits()));
     }
     return options;
+  }
+
+  private static void writeGaps(ByteBuf output, List<LogGap> gaps) {
+    output.writeInt(gaps.size());
+    for (LogGap gap : gaps) {
+      output.writeLong(gap.fromOffset()).writeLong(gap.toOffset()).writeByte(gap.kind().getCode());
+    }
+  }
+
+  private static List<LogGap> readOptionalGaps(ByteBuf frame) {
+    return frame.isReadable() ? readList(frame, ResponseCodec::readGap) : List.of();
   }
 
   private static LogGap readGap(ByteBuf frame) {

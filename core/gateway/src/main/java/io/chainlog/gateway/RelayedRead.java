@@ -199,7 +199,8 @@ final class RelayedRead implements Consumer<Response> {
       case Response.Entries entries ->
           new Response.Entries(id, entries.batches(), entries.latestOffset());
       case Response.OffsetRange range ->
-          new Response.OffsetRange(id, range.startOffset(), range.latestOffset(), range.gaps());
+          new Response.OffsetRange(
+              id, range.startOffset(), range.latestOffset(), range.gaps(), range.trimmedGaps());
       case Response.QueryResult result -> new Response.QueryResult(id, result.value());
       case Response.RequestIdPage page ->
           new Response.RequestIdPage(id, page.rows(), page.resumeKey());

@@ -74,11 +74,12 @@ public final class LogBounds {
   public Response.OffsetRange describeRange(int correlationId) {
     if (!hasCompactedPart()) {
       return new Response.OffsetRange(
-          correlationId, getStartOffset(), log.getCommitOffset(), listGaps());
+          correlationId, getStartOffset(), log.getCommitOffset(), listGaps(), listTrimmedGaps());
     }
     var gaps = new ArrayList<>(listGaps());
     gaps.addFirst(new LogGap(getFirstOffset(), getStartOffset(), LogGap.Kind.COMPACTED));
-    return new Response.OffsetRange(correlationId, getFirstOffset(), log.getCommitOffset(), gaps);
+    return new Response.OffsetRange(
+        correlationId, getFirstOffset(), log.getCommitOffset(), gaps, listTrimmedGaps());
   }
 
   /** Returns the first offset of the log's archive, or {@link Long#MAX_VALUE} if it has none. */
@@ -148,6 +149,33 @@ public final class LogBounds {
     }
     gaps.sort(Comparator.comparingLong(LogGap::fromOffset));
     return gaps;
+  }
+
+  /** Returns the lost ends below the start offset. A later member has never stored their gaps. */
+  private List<LogGap> listTrimmedGaps() {
+    List<Catalog.AcceptedLoss> losses = table.listLosses(log.getLogId());
+    List<OffsetRange> ranges = List.of();
+    for (Catalog.AcceptedLoss loss : losses) {
+      // A loss that resumes in its own epoch extends a lost end, or gives up only request ids.
+      if (loss.ranges().isEmpty() && losses.stream().anyMatch(other -> isLostEndOf(other, loss))) {
+        ranges =
+            OffsetRanges.mergeRanges(
+                ranges,
+                OffsetRanges.createRanges(
+                    Math.max(loss.resumePosition().offset(), getFirstOffset()),
+                    Math.min(loss.gapEndOffset(), getStartOffset())));
+      }
+    }
+    return ranges.stream()
+        .map(range -> new LogGap(range.fromOffset(), range.toOffset(), LogGap.Kind.END))
+        .toList();
+  }
+
+  private static boolean isLostEndOf(Catalog.AcceptedLoss lostEnd, Catalog.AcceptedLoss loss) {
+    return lostEnd.ranges().isEmpty()
+        && lostEnd.resumePosition().epoch() != lostEnd.epoch()
+        && lostEnd.epoch() == loss.epoch()
+        && lostEnd.gapEndOffset() == loss.gapEndOffset();
   }
 
   /** Returns the offsets that were given up, whether or not this replica has regained entries. */

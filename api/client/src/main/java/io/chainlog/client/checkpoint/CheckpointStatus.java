@@ -37,6 +37,7 @@ public record CheckpointStatus(
 
   /** Returns the number of unconfirmed entries that were trimmed, which the reader cannot get. */
   public long getTrimmedCount() {
-    return Math.max(0, range.startOffset() - nextOffset.orElse(range.startOffset()));
+    return Math.max(
+        0, range.countEntries(nextOffset.orElse(range.startOffset()), range.startOffset()));
   }
 }

@@ -373,7 +373,10 @@ public final class ClientCore implements LogSource {
   private CompletableFuture<LogRange> queryOffsetRange(
       LogName log, Function<CachedRoute, Query.Target> selectTarget) {
     return queryLog(log, selectTarget, Request.GetOffsetRange::new, Response.OffsetRange.class)
-        .thenApply(range -> new LogRange(range.startOffset(), range.latestOffset(), range.gaps()));
+        .thenApply(
+            range ->
+                new LogRange(
+                    range.startOffset(), range.latestOffset(), range.gaps(), range.trimmedGaps()));
   }
 
   private CompletableFuture<Long> queryValue(

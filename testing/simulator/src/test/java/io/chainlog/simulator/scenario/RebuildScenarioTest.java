@@ -1,7 +1,6 @@
 package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
@@ -13,6 +12,7 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.NodeProcess;
 import io.chainlog.simulator.cluster.Operator;
@@ -25,6 +25,7 @@ import io.chainlog.storage.format.StoreFile;
 import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -197,8 +198,7 @@ class RebuildScenarioTest extends Scenario {
     assertThat(operator.listDivergedNodes()).isEmpty();
   }
 
-  @RepeatedTest(1)
-  @ExpectedFailure(bug = "checkpoint-lag-counts-gap", message = "lag after the trim")
+  @RepeatedTest(SEED_COUNT)
   void countsNoTrimmedGapInTheLagOfACheckpoint() throws IOException {
     startChain(2);
     createTrimmedHistory();
@@ -217,8 +217,7 @@ class RebuildScenarioTest extends Scenario {
     assertThat(queryLag(reader, checkpointOffset)).as("lag after the trim").isEqualTo(6);
   }
 
-  @RepeatedTest(1)
-  @ExpectedFailure(bug = "lost-range-ids", message = "duplicate of the retry")
+  @RepeatedTest(SEED_COUNT)
   void keepsRequestIdsOfUnreachableHolderBehindRebuiltReference() throws IOException {
     startChain(3);
     runFor(3000);
@@ -240,8 +239,9 @@ class RebuildScenarioTest extends Scenario {
     appendEntries(5);
     log.recordDestruction(List.of(new OffsetRange(0, firstKeptOffset)));
 
-    network.dropMessages(
-        (from, _, message) -> from.equals(holder.getName()) && message instanceof PeerMessage);
+    Network.Rule holderBlocker =
+        network.dropMessages(
+            (from, _, message) -> from.equals(holder.getName()) && message instanceof PeerMessage);
     Network.Rule copyBlocker = dropMessagesTo(nodeC, PeerMessage.class);
     nodeC.startProcess();
     runFor(2000);
@@ -259,17 +259,22 @@ class RebuildScenarioTest extends Scenario {
     operator.acceptLostEnd(0, log.getCommitOffset(), Long.MAX_VALUE);
     network.removeRule(copyBlocker);
     runFor(10_000);
-    declareLostUntil("a range is given up", () -> !log.getLostRanges().isEmpty());
+    var acceptance =
+        new AdminRequest.AcceptDataLoss(Operator.TOPIC, 0, Long.MAX_VALUE, Long.MAX_VALUE, false);
+    var answers = new ArrayList<AdminResponse>();
+    operator.sendRequest(acceptance, answers::add);
+    runFor(10_000);
+    assertThat(answers.toString()).contains("node %s has request ids".formatted(holder.getName()));
+    assertThat(log.getLostRanges()).isEmpty();
+
+    network.removeRule(holderBlocker);
+    runFor(3000);
+    operator.sendRequest(acceptance);
+    waitUntil("a range is given up", () -> !log.getLostRanges().isEmpty());
     runFor(10_000);
 
-    List<Response> responses = sendEntry(getMembers().getFirst(), entry);
-    Throwable violation = catchThrowable(() -> waitForResponse(responses));
-
-    if (violation != null) {
-      assertThat(violation).hasMessageStartingWith("P2").hasMessageContaining("duplicates");
-    }
-    assertThat(violation).as("duplicate of the retry").isNull();
-    assertThat(responses.toString()).contains("REQUEST_EXPIRED");
+    assertThat(waitForResponse(sendEntry(getMembers().getFirst(), entry)).toString())
+        .contains("REQUEST_EXPIRED");
   }
 
   private long queryLag(ClientCore reader, long checkpointOffset) {

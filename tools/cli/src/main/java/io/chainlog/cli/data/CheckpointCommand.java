@@ -207,7 +207,8 @@ public final class CheckpointCommand {
 
   private static Checkpoint createCheckpoint(String name, LogName log, CheckpointStatus status) {
     Long offset = status.nextOffset().isPresent() ? status.nextOffset().getAsLong() : null;
-    State state = status.getTrimmedCount() > 0 ? State.OVERTAKEN : State.OK;
+    State state =
+        offset != null && offset < status.range().startOffset() ? State.OVERTAKEN : State.OK;
     if (status.isLost()) {
       state = State.LOST;
     } else if (status.hasHistoryChanged()) {
