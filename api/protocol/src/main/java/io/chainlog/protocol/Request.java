@@ -47,6 +47,8 @@ public sealed interface Request {
    *
    * @param isConnected whether the client has a connection to that head
    * @param isRejected whether its last connection to that head failed authentication
+   * @param isQueued whether other requests of the client are answered after a similar wait, so that
+   *     this one does not show an unreachable head
    */
   record ReportLateAppend(
       int correlationId,
@@ -54,11 +56,19 @@ public sealed interface Request {
       String headAddress,
       int waitedMs,
       boolean isConnected,
-      boolean isRejected)
+      boolean isRejected,
+      boolean isQueued)
       implements LogRequest {
     public ReportLateAppend(
         int correlationId, int logId, String headAddress, int waitedMs, boolean isConnected) {
-      this(correlationId, logId, headAddress, waitedMs, isConnected, /* isRejected= */ false);
+      this(
+          correlationId,
+          logId,
+          headAddress,
+          waitedMs,
+          isConnected,
+          /* isRejected= */ false,
+          /* isQueued= */ false);
     }
   }
 

@@ -56,6 +56,7 @@ public final class RequestCodec {
   private static final int GET_CREDIT = 61;
   private static final int CONNECTED_FLAG = 1;
   private static final int REJECTED_FLAG = 2;
+  private static final int QUEUED_FLAG = 4;
 
   private RequestCodec() {}
 
@@ -111,7 +112,8 @@ public final class RequestCodec {
           .writeInt(report.waitedMs())
           .writeByte(
               (report.isConnected() ? CONNECTED_FLAG : 0)
-                  | (report.isRejected() ? REJECTED_FLAG : 0));
+                  | (report.isRejected() ? REJECTED_FLAG : 0)
+                  | (report.isQueued() ? QUEUED_FLAG : 0));
     } else if (request instanceof Request.Read read) {
       beginLogFrame(output, READ, read)
           .writeLong(read.fromOffset())
@@ -257,6 +259,7 @@ public final class RequestCodec {
         headAddress,
         waitedMs,
         (flags & CONNECTED_FLAG) != 0,
-        (flags & REJECTED_FLAG) != 0);
+        (flags & REJECTED_FLAG) != 0,
+        (flags & QUEUED_FLAG) != 0);
   }
 }

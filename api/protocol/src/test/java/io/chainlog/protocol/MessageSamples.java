@@ -44,7 +44,13 @@ final class MessageSamples {
         new Request.WatchRoute(
             id, logId, random.nextLong(), random.nextInt(), random.nextBoolean()),
         new Request.ReportLateAppend(
-            id, logId, createText(), random.nextInt(), random.nextBoolean(), random.nextBoolean()),
+            id,
+            logId,
+            createText(),
+            random.nextInt(),
+            random.nextBoolean(),
+            random.nextBoolean(),
+            random.nextBoolean()),
         new Request.DeclareStream(id, logId, random.nextLong(), random.nextLong()),
         new Request.Append(id, logId, random.nextLong(), createEntry()),
         new Request.AppendGroup(id, logId, random.nextLong(), random.nextLong(), createEntry()),

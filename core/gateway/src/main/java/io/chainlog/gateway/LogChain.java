@@ -123,6 +123,20 @@ final class LogChain {
     }
   }
 
+  /**
+   * Tells a follower that appends wait on the link to the head, unless probes wait a third as long
+   * on the link to that follower. This gateway, or the whole network, would then be the cause.
+   */
+  void reportQueuedHead(long waitedNanos, long probeDelayNanos, long nowNanos) {
+    NodeLink follower = findResponsiveFollower();
+    if (follower != null) {
+      if (3 * follower.getAppendLink().getProbeDelayNanos(nowNanos) < probeDelayNanos) {
+        follower.reportQueuedHead(route, TimeUnit.NANOSECONDS.toMillis(waitedNanos));
+      }
+      follower.getAppendLink().sendProbe(nowNanos);
+    }
+  }
+
   /** Runs {@code action} if a follower passes its read barrier, which every member must answer. */
   void confirmAllMembers(Runnable action) {
     NodeLink follower = findResponsiveFollower();

@@ -321,10 +321,11 @@ final class LogForwarder {
             .mapToLong(stream -> stream.getWaitNanos(nowNanos))
             .max()
             .orElseThrow();
-    if (waitNanos >= BACKLOG_NANOS && unreachableNanos == 0) {
+    if (waitNanos >= MAX_LATE_NANOS && unreachableNanos == 0) {
       head.getAppendLink().sendProbe(nowNanos);
-      if (head.getAppendLink().getProbeDelayNanos(nowNanos) >= MAX_LATE_NANOS) {
-        chain.reportLateHead(waitNanos);
+      long probeDelayNanos = head.getAppendLink().getProbeDelayNanos(nowNanos);
+      if (probeDelayNanos >= MAX_LATE_NANOS) {
+        chain.reportQueuedHead(waitNanos, probeDelayNanos, nowNanos);
       }
     }
   }

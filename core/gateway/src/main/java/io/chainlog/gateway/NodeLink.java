@@ -81,6 +81,15 @@ final class NodeLink implements Uplink.Owner {
    *     one such report moves it
    */
   void reportLateHead(LogRoute route, long waitedMs, boolean isConnected) {
+    sendReport(route, waitedMs, isConnected, /* isQueued= */ false);
+  }
+
+  /** Tells this follower that appends wait on the link to the head of {@code route}. */
+  void reportQueuedHead(LogRoute route, long waitedMs) {
+    sendReport(route, waitedMs, /* isConnected= */ true, /* isQueued= */ true);
+  }
+
+  private void sendReport(LogRoute route, long waitedMs, boolean isConnected, boolean isQueued) {
     appendLink.sendRequest(
         new Request.ReportLateAppend(
             // No handler has a negative id, and a refusal of id 0 would close the link.
@@ -88,7 +97,9 @@ final class NodeLink implements Uplink.Owner {
             route.logId(),
             route.addresses().getFirst(),
             (int) Math.min(waitedMs, Integer.MAX_VALUE),
-            isConnected));
+            isConnected,
+            /* isRejected= */ false,
+            isQueued));
   }
 
   /** Returns the limit on each log's unanswered bytes, for sparse and for bulk appends each. */

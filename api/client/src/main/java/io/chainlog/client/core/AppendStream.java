@@ -175,10 +175,10 @@ final class AppendStream extends PendingOperation {
     EndpointSession source = Objects.requireNonNull(session);
     source.getDeclarations().recordAppendResponse();
     append.correlationId = 0;
+    boolean wasWindowFull = !window.hasSpace(append.entry.length);
     window.removeAttempt(append.entry.length);
     if (response instanceof Response.Acknowledged acknowledged
         && acknowledged.requestId() == append.getRequestId()) {
-      recordProgress(nowNanos);
       log.getWatchedLog().recordAcknowledgement(nowNanos);
       routeWatch.recordProgress();
       boolean isRetry = lastFailure != null;
@@ -187,6 +187,8 @@ final class AppendStream extends PendingOperation {
       isRefused = false;
       long delayNanos = nowNanos - append.sendNanos;
       source.recordAcknowledgement(delayNanos, nowNanos);
+      reporter.reportQueueing(source, delayNanos, wasWindowFull, nowNanos);
+      recordProgress(nowNanos);
       window.recordAcknowledgement(
           append.entry.length, delayNanos, source.getRoundTrips().getMinNanos());
       append.offset = acknowledged.offset();

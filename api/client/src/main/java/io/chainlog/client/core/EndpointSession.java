@@ -200,6 +200,10 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     return queueing.getExpectedWaitNanos(nowNanos);
   }
 
+  boolean isWaitQueued(long waitedNanos, long nowNanos) {
+    return queueing.isWaitQueued(waitedNanos, nowNanos);
+  }
+
   void recordAcknowledgement(long delayNanos, long nowNanos) {
     recordRoundTrip(delayNanos, nowNanos);
     queueing.recordResponse(delayNanos, roundTrips.getMinNanos(), nowNanos);

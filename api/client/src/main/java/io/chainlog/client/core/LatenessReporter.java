@@ -5,7 +5,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Tells a follower that one stream's head is late, and again at each doubling of the wait. The
  * follower announces a new head to such clients first, and learns of a head that only its clients
- * cannot reach.
+ * cannot reach. A wait that a queue explains is instead reported at its acknowledgement, and only
+ * as a sample: a narrow link to the head is a queue too.
  */
 final class LatenessReporter {
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
@@ -14,8 +15,13 @@ final class LatenessReporter {
 
   private static final int MAX_WAIT_QUADRUPLINGS = 3;
 
-  /** A wait that a queue explains is reported this often, because a narrow link is a queue too. */
+  /** A queue that does not grow is reported this often. */
   private static final long QUEUE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** A log with few clients needs more samples from each: one for this many late appends. */
+  private static final int APPENDS_PER_SAMPLE = 8;
+
+  private static final long MIN_SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final CoreContext context;
   private final RouteWatch routeWatch;
@@ -26,6 +32,11 @@ final class LatenessReporter {
 
   private long lastReportNanos;
 
+  /** The queueing at the last sample, and the late appends since. A prompt append resets both. */
+  private long sampledQueueingNanos;
+
+  private int unsampledAppendCount;
+
   LatenessReporter(CoreContext context, RouteWatch routeWatch, int logId) {
     this.logId = logId;
     this.context = context;
@@ -35,6 +46,34 @@ final class LatenessReporter {
 
   void recordProgress() {
     reportedWaitNanos = 0;
+  }
+
+  /**
+   * Samples the queueing of an acknowledged append. Call it before {@link #recordProgress}.
+   *
+   * @param wasWindowFull whether the stream has a backlog, which may itself be that queue
+   */
+  void reportQueueing(EndpointSession head, long delayNanos, boolean wasWindowFull, long nowNanos) {
+    long queueingNanos = delayNanos - head.getRoundTrips().getMinNanos();
+    if (queueingNanos < QueueingEstimator.MIN_QUEUEING_NANOS
+        || routeWatch.getLog().isGatewayRoute()) {
+      sampledQueueingNanos = 0;
+      unsampledAppendCount = 0;
+      return;
+    }
+    unsampledAppendCount += wasWindowFull ? 0 : 1;
+    long intervalNanos =
+        unsampledAppendCount >= APPENDS_PER_SAMPLE
+            ? MIN_SAMPLE_INTERVAL_NANOS
+            : QUEUE_INTERVAL_NANOS;
+    boolean isDue =
+        2 * queueingNanos >= 3 * sampledQueueingNanos
+            || nowNanos - lastReportNanos >= intervalNanos;
+    if (reportedWaitNanos > 0 || (isDue && routeWatch.reportHead(head, logId, queueingNanos))) {
+      sampledQueueingNanos = queueingNanos;
+      unsampledAppendCount = 0;
+      lastReportNanos = nowNanos;
+    }
   }
 
   /**
@@ -50,7 +89,8 @@ final class LatenessReporter {
             ? Math.min(computeUsualWaitNanos(head, propagationNanos), MAX_DELAY_NANOS + lateNanos)
             : reportedWaitNanos + Math.max(lateNanos, computeIntervalNanos(head));
     long expectedNanos = head.getExpectedWaitNanos(nowNanos);
-    boolean isQueueReportDue = nowNanos - lastReportNanos >= QUEUE_INTERVAL_NANOS;
+    boolean isQueueReportDue =
+        routeWatch.getLog().isGatewayRoute() && nowNanos - lastReportNanos >= QUEUE_INTERVAL_NANOS;
     dueNanos =
         Math.max(
             dueNanos,
@@ -62,7 +102,9 @@ final class LatenessReporter {
       // A gateway that answers for other logs is not frozen, and a silent one may be.
       long silenceNanos =
           head.isReady() ? Math.min(waitedNanos, head.getSilenceNanos(nowNanos)) : waitedNanos;
-      long limitNanos = isQueueReportDue || !head.isReady() ? lateNanos : dueNanos;
+      // One slow acknowledgement must not hide a frozen gateway for twice its delay.
+      boolean hasBacklog = expectedNanos >= MAX_DELAY_NANOS && !isQueueReportDue && head.isReady();
+      long limitNanos = hasBacklog ? dueNanos : lateNanos;
       remainingNanos =
           Math.min(
               Math.min(dueNanos, limitNanos) - silenceNanos,
@@ -80,12 +122,7 @@ final class LatenessReporter {
       return lateNanos / 2;
     }
     reportedWaitNanos = waitedNanos;
-    // The first reports about a narrowing link precede its queue, and may not move the head. If
-    // they
-    // counted here, all its clients would then be silent for the whole interval.
-    if (waitedNanos < expectedNanos || routeWatch.getLog().isGatewayRoute()) {
-      lastReportNanos = nowNanos;
-    }
+    lastReportNanos = nowNanos;
     return lateNanos;
   }
 

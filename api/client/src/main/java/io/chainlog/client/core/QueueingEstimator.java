@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class QueueingEstimator {
   /** Shorter delays are ordinary commits. */
-  private static final long MIN_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  static final long MIN_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final long MAX_QUEUEING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -22,7 +22,7 @@ final class QueueingEstimator {
 
   /** Records a response that took {@code delayNanos}, of which the network explains the rest. */
   void recordResponse(long delayNanos, long networkNanos, long nowNanos) {
-    long excessNanos = Math.min(delayNanos - networkNanos, MAX_QUEUEING_NANOS);
+    long excessNanos = delayNanos - networkNanos;
     boolean isNewRoundTrip = queueingNanos == 0 || delayNanos <= nowNanos - sampleNanos;
     if (isNewRoundTrip || excessNanos > queueingNanos) {
       queueingNanos = excessNanos < MIN_QUEUEING_NANOS ? 0 : excessNanos;
@@ -32,6 +32,12 @@ final class QueueingEstimator {
 
   /** Returns the wait that the queue explains, with a margin for its growth, or 0. */
   long getExpectedWaitNanos(long nowNanos) {
-    return nowNanos - sampleNanos < VALIDITY_FACTOR * queueingNanos ? 2 * queueingNanos : 0;
+    long limitedNanos = Math.min(queueingNanos, MAX_QUEUEING_NANOS);
+    return nowNanos - sampleNanos < VALIDITY_FACTOR * limitedNanos ? 2 * limitedNanos : 0;
+  }
+
+  /** Returns whether a response during this wait, or just before it, has taken half as long. */
+  boolean isWaitQueued(long waitedNanos, long nowNanos) {
+    return waitedNanos < 2 * queueingNanos && nowNanos - sampleNanos < waitedNanos + queueingNanos;
   }
 }

@@ -194,7 +194,8 @@ final class RouteWatch {
                 head.getAddress(),
                 (int) Math.min(waitedNanos / 1_000_000, Integer.MAX_VALUE),
                 head.isReady(),
-                rejectionMargin < 0));
+                rejectionMargin < 0,
+                pool.isWaitQueued(waitedNanos, nowNanos)));
       }
     }
     return !receivers.isEmpty();

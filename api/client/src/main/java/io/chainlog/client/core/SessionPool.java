@@ -115,6 +115,11 @@ final class SessionPool {
     return sessions.values().stream().filter(EndpointSession::isProbed).count();
   }
 
+  /** Returns whether a queue explains the wait. All sessions share the client's own link. */
+  boolean isWaitQueued(long waitedNanos, long nowNanos) {
+    return sessions.values().stream().anyMatch(each -> each.isWaitQueued(waitedNanos, nowNanos));
+  }
+
   boolean isConnectingToHead() {
     return appendWatches.values().stream().anyMatch(RouteWatch::isConnectingToHead);
   }

@@ -146,13 +146,14 @@ public final class ChainMonitor {
       ClientConnection connection, Request.ReportLateAppend report, int watcherCount) {
     long waitedNanos = TimeUnit.MILLISECONDS.toNanos(report.waitedMs());
     if (waitedNanos >= LateClients.LATE_NANOS) {
-      lateClients.recordLateClient(
-          connection, watcherCount, waitedNanos, scheduler.getMonotonicNanos());
       ForwardedStreams streams = connection.findForwardedStreams();
-      if (connection.isInternal()
-          && streams != null
-          && streams.isGatewayLink()
-          && !report.isConnected()) {
+      boolean isGateway = connection.isInternal() && streams != null && streams.isGatewayLink();
+      lateClients.recordLateClient(
+          connection, isGateway, watcherCount, waitedNanos, scheduler.getMonotonicNanos());
+      if (!report.isQueued()) {
+        lateClients.recordUnservedClient(waitedNanos, scheduler.getMonotonicNanos());
+      }
+      if (isGateway && !report.isConnected()) {
         lateClients.recordUnconnectedGateway(waitedNanos, scheduler.getMonotonicNanos());
       }
       if (report.isRejected()) {

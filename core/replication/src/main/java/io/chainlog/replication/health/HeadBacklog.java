@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * work, and their resent appends as well.
  */
 final class HeadBacklog {
-  /** Clients stay late for a while after the queues have emptied. */
+  /** Clients stay late after a backlog for as long as it has lasted, up to this time. */
   private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A backlog that commits nothing for this long is a fault. */
@@ -16,6 +16,7 @@ final class HeadBacklog {
   private static final long SLOW_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final ClientQueueMonitor queues;
+  private final TimeBalance backlogTime;
   private boolean hasNewAppend;
   private int connectionCount;
   private long commitOffset;
@@ -23,7 +24,6 @@ final class HeadBacklog {
   private long sampleNanos;
   private long lastInputNanos;
   private long lastEmptyNanos;
-  private long lastBacklogNanos;
   private long stallStartNanos;
   private int slowRetryCount;
   private long retryEvidenceEndNanos;
@@ -35,7 +35,7 @@ final class HeadBacklog {
     this.stallStartNanos = nowNanos;
     this.retryEvidenceEndNanos = nowNanos;
     this.lastInputNanos = nowNanos - LIFETIME_NANOS;
-    this.lastBacklogNanos = nowNanos - LIFETIME_NANOS;
+    this.backlogTime = new TimeBalance(LIFETIME_NANOS, nowNanos);
   }
 
   void recordAppend() {
@@ -50,7 +50,7 @@ final class HeadBacklog {
     return nowNanos - retryEvidenceEndNanos < 0;
   }
 
-  /** Returns whether appends have waited in the head, or for its chain, within the last second. */
+  /** Returns whether appends wait in the head or for its chain, or lately did most of the time. */
   boolean updateBacklog(ChainMonitor.Sample sample, long nowNanos) {
     if (hasNewAppend || connectionCount != queues.getConnectionCount()) {
       hasNewAppend = false;
@@ -65,18 +65,18 @@ final class HeadBacklog {
       lastEmptyNanos = nowNanos;
     }
     // Slow threads explain nothing in a head that receives nothing.
-    if ((queues.hasBacklog(nowNanos) && nowNanos - lastInputNanos < LIFETIME_NANOS)
-        || nowNanos - lastEmptyNanos >= 2 * ClientQueueMonitor.BACKLOG_NANOS
-        || nowNanos - sampleNanos >= SLOW_COMMIT_NANOS) {
-      lastBacklogNanos = nowNanos;
-    }
+    boolean isWaiting =
+        (queues.hasBacklog(nowNanos) && nowNanos - lastInputNanos < LIFETIME_NANOS)
+            || nowNanos - lastEmptyNanos >= 2 * ClientQueueMonitor.BACKLOG_NANOS
+            || nowNanos - sampleNanos >= SLOW_COMMIT_NANOS;
+    backlogTime.recordSample(isWaiting, nowNanos);
     if (commitOffset != sample.commitOffset()) {
       retryEvidenceEndNanos = nowNanos;
     } else if (sample.slowRetryCount() > slowRetryCount) {
       retryEvidenceEndNanos = nowNanos + LateClients.MAX_EVIDENCE_NANOS;
     }
     slowRetryCount = sample.slowRetryCount();
-    boolean hasBacklog = nowNanos - lastBacklogNanos < LIFETIME_NANOS;
+    boolean hasBacklog = isWaiting || backlogTime.getNanos() > 0;
     if (!hasBacklog || commitOffset != sample.commitOffset()) {
       commitOffset = sample.commitOffset();
       stallStartNanos = nowNanos;

@@ -23,9 +23,12 @@ final class LateClients {
   private static final int WATCHERS_PER_LATE_CLIENT = 50;
 
   /**
-   * How long the evidence must last. It is also the least wait that counts toward {@code
-   * OVERLOADED} while the log commits as much as usual.
+   * How long many clients must be late. It is also the least wait that counts while the log commits
+   * as much as usual, and so must be below the 500 ms at which the clients' windows shrink.
    */
+  private static final long OVERLOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** How long the evidence of an unreachable head must last. */
   private static final long CONFIRMATION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** In a storm, the first clients may still wait for their handshakes with the head. */
@@ -91,14 +94,15 @@ final class LateClients {
 
     int watcherCount;
 
-    /** Whether the only watcher may count as a majority. */
+    /** Whether the last late connection counts as many. */
     boolean acceptsSingleWatcher;
 
     boolean areMany(long nowNanos) {
       endTimes.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
       int lateCount = endTimes.size();
       return lateCount >= Math.max(MIN_CLIENT_COUNT, watcherCount / WATCHERS_PER_LATE_CLIENT)
-          || ((watcherCount > 1 || acceptsSingleWatcher) && 2 * lateCount > watcherCount);
+          || (watcherCount > 1 && 2 * lateCount > watcherCount)
+          || (acceptsSingleWatcher && lateCount > 0);
     }
   }
 
@@ -112,22 +116,35 @@ final class LateClients {
   private final ReportSeries rejections = new ReportSeries();
   private final ReportSeries unconnectedGateways = new ReportSeries();
   private long routeQueryStartNanos;
-  private boolean hasManyLateClients;
-  private long manyLateSinceNanos;
+
+  /** A delay in the chain interrupts the late clients' reports, and must not restart this. */
+  private final TimeBalance manyLateTime;
 
   LateClients(CommitTrend trend, ReconnectStorm storm, long nowNanos) {
     this.storm = storm;
     this.trend = trend;
     routeQueryStartNanos = nowNanos;
+    manyLateTime = new TimeBalance(OVERLOAD_NANOS, nowNanos);
   }
 
   void recordLateClient(
-      ClientConnection client, int watcherCount, long waitedNanos, long nowNanos) {
+      ClientConnection client,
+      boolean isGateway,
+      int watcherCount,
+      long waitedNanos,
+      long nowNanos) {
     boolean isServer = client.isInternal();
     LateConnections late = isServer ? lateServers : lateDevices;
     late.watcherCount = watcherCount;
-    late.acceptsSingleWatcher = isServer && waitedNanos >= SINGLE_SERVER_NANOS;
+    // A gateway reports only a wait that its link to this member does not share.
+    late.acceptsSingleWatcher =
+        (isGateway || (isServer && watcherCount <= 1)) && waitedNanos >= SINGLE_SERVER_NANOS;
     recordWait(late, client, waitedNanos, nowNanos);
+  }
+
+  /** No queue that the client has measured explains its wait, so it may not reach the head. */
+  void recordUnservedClient(long waitedNanos, long nowNanos) {
+    unservedReports.recordReport(waitedNanos, nowNanos);
   }
 
   /** The gateway repeats its report twice a second, and has already confirmed the silence. */
@@ -138,10 +155,9 @@ final class LateClients {
   }
 
   private void recordWait(LateConnections late, Object client, long waitedNanos, long nowNanos) {
-    unservedReports.recordReport(waitedNanos, nowNanos);
-    if (trend.isFalling() || waitedNanos >= CONFIRMATION_NANOS) {
+    if (trend.isFalling() || waitedNanos >= OVERLOAD_NANOS) {
       // One round of reports must expire before it is confirmed.
-      late.endTimes.put(client, nowNanos + Math.min(2 * waitedNanos, CONFIRMATION_NANOS / 2));
+      late.endTimes.put(client, nowNanos + OVERLOAD_NANOS / 2);
     }
   }
 
@@ -152,6 +168,7 @@ final class LateClients {
   void recordRouteQuery(Object client, long nowNanos) {
     if (routeQueryCounts.merge(client, 1, Integer::sum) >= LATE_ROUTE_QUERY_COUNT) {
       recordWait(lateDevices, client, CONFIRMATION_NANOS, nowNanos);
+      recordUnservedClient(CONFIRMATION_NANOS, nowNanos);
     }
   }
 
@@ -161,6 +178,7 @@ final class LateClients {
   }
 
   void clearEvidence() {
+    manyLateTime.clearBalance();
     clearLateConnections();
     routeQueryCounts.clear();
     unservedReports.isActive = false;
@@ -174,6 +192,7 @@ final class LateClients {
    * good.
    */
   void suspendEvidence(long nowNanos) {
+    manyLateTime.clearBalance();
     clearLateConnections();
     routeQueryCounts.clear();
     unservedReports.requireReportFrom(nowNanos + ACTIVATION_NANOS);
@@ -191,14 +210,13 @@ final class LateClients {
   }
 
   HeadFaultReport updateFaultReport(long nowNanos) {
-    manyLateSinceNanos = hasManyLateClients ? manyLateSinceNanos : nowNanos;
     boolean areDevicesLate = lateDevices.areMany(nowNanos);
     boolean areManyLate = lateServers.areMany(nowNanos) || areDevicesLate;
     if (areManyLate) {
       storm.recordLateClients(nowNanos);
     }
     boolean isStorm = storm.isActive(nowNanos);
-    hasManyLateClients = areManyLate && !isStorm && !trend.isRising();
+    manyLateTime.recordSample(areManyLate && !isStorm && !trend.isRising(), nowNanos);
     if (nowNanos - routeQueryStartNanos >= REPORT_LIFETIME_NANOS) {
       routeQueryCounts.clear();
       routeQueryStartNanos = nowNanos;
@@ -208,7 +226,7 @@ final class LateClients {
         || unconnectedGateways.hasLasted(/* durationNanos= */ 0, nowNanos)) {
       return HeadFaultReport.UNREACHABLE;
     }
-    return hasManyLateClients && nowNanos - manyLateSinceNanos >= CONFIRMATION_NANOS
+    return manyLateTime.getNanos() >= OVERLOAD_NANOS
         ? HeadFaultReport.OVERLOADED
         : HeadFaultReport.NONE;
   }

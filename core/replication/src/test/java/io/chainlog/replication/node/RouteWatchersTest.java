@@ -139,7 +139,7 @@ final class RouteWatchersTest implements Scheduler {
   }
 
   private static Request.ReportLateAppend createReport(int waitedMs) {
-    return new Request.ReportLateAppend(1, 0, "a", waitedMs, true, false);
+    return new Request.ReportLateAppend(1, 0, "a", waitedMs, true);
   }
 
   private void addWatchers(int count, long epoch, boolean watchesAllMembers) {

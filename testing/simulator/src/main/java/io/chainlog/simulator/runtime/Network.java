@@ -48,6 +48,7 @@ public final class Network {
   private final List<Rule> blockRules = new ArrayList<>();
   private final List<Rule> dropRules = new ArrayList<>();
   private final Map<Rule, Long> delayRules = new LinkedHashMap<>();
+  private final List<Bottleneck> bottlenecks = new ArrayList<>();
   private final List<Channel> blockedChannels = new ArrayList<>();
   private final Set<String> backoffMachines = new HashSet<>();
   private double anomalyProbability;
@@ -89,6 +90,11 @@ public final class Network {
     delayRules.put(rule, delayNanos);
   }
 
+  /** Passes all matching messages through one FIFO queue, until the network is healed. */
+  public void addBottleneck(Rule rule, long bytesPerSecond) {
+    bottlenecks.add(new Bottleneck(rule, bytesPerSecond));
+  }
+
   public void removeRule(Rule rule) {
     blockRules.remove(rule);
     dropRules.remove(rule);
@@ -110,6 +116,7 @@ public final class Network {
     blockRules.clear();
     dropRules.clear();
     delayRules.clear();
+    bottlenecks.clear();
     anomalyProbability = 0;
     congestionNanos = 0;
     retransmitBlockedMessages();
@@ -166,6 +173,28 @@ public final class Network {
       }
     }
     return false;
+  }
+
+  private final class Bottleneck {
+    private final Rule rule;
+    private final long bytesPerSecond;
+    private long idleStartNanos;
+
+    Bottleneck(Rule rule, long bytesPerSecond) {
+      this.rule = rule;
+      this.bytesPerSecond = bytesPerSecond;
+    }
+
+    /** Returns the delay of the message, which is 0 unless it matches. */
+    long enqueueMessage(String from, String to, Object message) {
+      if (!rule.matchesMessage(from, to, message)) {
+        return 0;
+      }
+      idleStartNanos =
+          Math.max(idleStartNanos, loop.getNowNanos())
+              + MessageSizes.estimateBytes(message) * 1_000_000_000 / bytesPerSecond;
+      return idleStartNanos - loop.getNowNanos();
+    }
   }
 
   /** One direction of a connection. */
@@ -253,6 +282,9 @@ public final class Network {
       long delayNanos = drawLatencyNanos();
       for (Map.Entry<Rule, Long> rule : delayRules.entrySet()) {
         delayNanos += rule.getKey().matchesMessage(from, to, message) ? rule.getValue() : 0;
+      }
+      for (Bottleneck bottleneck : bottlenecks) {
+        delayNanos += bottleneck.enqueueMessage(from, to, message);
       }
       lastArrivalNanos = Math.max(lastArrivalNanos, loop.getNowNanos() + delayNanos);
       loop.schedule(lastArrivalNanos - loop.getNowNanos(), traceDelivery(message, delivery));

@@ -10,8 +10,8 @@ import io.chainlog.protocol.Request;
 import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.ClientMachine;
-import io.chainlog.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +24,6 @@ class ClientQueueScenarioTest extends Scenario {
   private static final int APPENDS_PER_LOG = 16;
 
   @RepeatedTest(1)
-  @ExpectedFailure(bug = "client-queue-moves-heads", message = "logs with a series of reports")
   void keepsIdleHeadsWhileAClientsAppendsWaitBehindThoseToOtherLogs() {
     cluster =
         new SimulatedCluster(loop, new ClusterShape(3, 3, LOG_COUNT, 3, 2, 200_000, 1_000_000));
@@ -43,7 +42,9 @@ class ClientQueueScenarioTest extends Scenario {
     network.blockMessages(
         (_, _, message) -> {
           // Reports that last for 500 ms, with gaps below 2 s, move an idle head.
-          if (message instanceof Request.ReportLateAppend report && report.waitedMs() >= 50) {
+          if (message instanceof Request.ReportLateAppend report
+              && report.waitedMs() >= 50
+              && !report.isQueued()) {
             Long previousNanos = reportTimesNanos.put(report.logId(), loop.getNowNanos());
             if (previousNanos != null
                 && report.waitedMs() >= 400
@@ -59,12 +60,18 @@ class ClientQueueScenarioTest extends Scenario {
         truck.append(new LogName(Operator.TOPIC, index), requestId, new byte[1000], results::add);
       }
     }
+    // An overflowing queue loses packets, and one connection then waits for its retransmissions.
+    runFor(200);
+    Network.Rule loss =
+        network.blockMessages(Network.matchLink(machine.getName(), nodeA.getName()));
+    runFor(2_000);
+    network.removeRule(loss);
     waitUntil(
         "every append has a result", () -> results.size() == (1 + APPENDS_PER_LOG) * LOG_COUNT);
 
     assertThat(results).allMatch(AppendResult::isAcknowledged);
-    assertThat(repeatedLogIds).as("logs with a series of reports").isEmpty();
     assertThat(listEpochs()).isEqualTo(epochs);
+    assertThat(repeatedLogIds).as("logs with a series of reports").isEmpty();
   }
 
   private List<Long> listEpochs() {

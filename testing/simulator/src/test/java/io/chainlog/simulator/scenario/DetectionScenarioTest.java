@@ -300,7 +300,8 @@ class DetectionScenarioTest extends LoadScenario {
         elapsedMs -> {
           if (elapsedMs % 500 == 0) {
             rejected.sendRequest(
-                nodeB, id -> new Request.ReportLateAppend(id, LOG_ID, address, 500, false, true));
+                nodeB,
+                id -> new Request.ReportLateAppend(id, LOG_ID, address, 500, false, true, false));
           }
         };
 
@@ -454,7 +455,8 @@ class DetectionScenarioTest extends LoadScenario {
         elapsedMs -> {
           if (elapsedMs % 500 == 0) {
             reporter.sendRequest(
-                nodeB, id -> new Request.ReportLateAppend(id, LOG_ID, address, 500, false, true));
+                nodeB,
+                id -> new Request.ReportLateAppend(id, LOG_ID, address, 500, false, true, false));
           }
         });
 
