@@ -3,6 +3,7 @@ package io.chainlog.platform;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 
 /** Bounds a socket's TCP retransmission timeout. It has no effect before Linux 6.15 or on NIO. */
@@ -16,6 +17,12 @@ public final class RetransmissionTimeouts {
   /** Longer than the 40 ms for which an unconfigured Linux peer delays an acknowledgement. */
   public static final int CLIENT_LINK_MINIMUM_MS = 50;
 
+  /** The least value that the kernel accepts. */
+  private static final int MAXIMUM_MS = 1000;
+
+  /** On a link with a longer round trip, a shorter timeout could cause spurious retransmissions. */
+  private static final long FAST_ROUND_TRIP_MICROS = 100_000;
+
   private RetransmissionTimeouts() {}
 
   /** Replaces the 200 ms that the kernel adds at least to the measured round trip. */
@@ -23,9 +30,23 @@ public final class RetransmissionTimeouts {
     setOption(channel, TCP_RTO_MIN_US, timeoutMs * 1000);
   }
 
-  /** Caps the exponential backoff during an outage. */
-  public static void setMaximum(Channel channel, int timeoutMs) {
-    setOption(channel, TCP_RTO_MAX_MS, timeoutMs);
+  /**
+   * Caps the exponential backoff during an outage, if the connected {@code channel} has a fast
+   * link. The kernel's round trip decides, because it includes no delay of a busy process.
+   *
+   * @return whether the link is fast
+   */
+  public static boolean limitBackoff(Channel channel) {
+    try {
+      if (channel instanceof EpollSocketChannel socket
+          && socket.tcpInfo().rtt() < FAST_ROUND_TRIP_MICROS) {
+        setOption(channel, TCP_RTO_MAX_MS, MAXIMUM_MS);
+        return true;
+      }
+    } catch (ChannelException closed) {
+      // The channel's next read reports the failure.
+    }
+    return false;
   }
 
   private static void setOption(Channel channel, ChannelOption<Integer> option, int value) {

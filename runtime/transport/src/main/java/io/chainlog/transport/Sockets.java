@@ -91,6 +91,7 @@ public final class Sockets {
         acceptGroup,
         workerGroup,
         shortenRetransmissions(RetransmissionTimeouts.CLIENT_LINK_MINIMUM_MS)
+            .andThen(RetransmissionTimeouts::limitBackoff)
             .andThen(security::addPublicServerTls),
         initializer);
   }
@@ -104,6 +105,7 @@ public final class Sockets {
         group,
         group,
         shortenRetransmissions(RetransmissionTimeouts.CLIENT_LINK_MINIMUM_MS)
+            .andThen(RetransmissionTimeouts::limitBackoff)
             .andThen(security::addHttpServerTls),
         initializer);
   }

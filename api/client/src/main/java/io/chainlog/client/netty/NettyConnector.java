@@ -25,12 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the connections of one event loop, and writes each at most once per loop iteration. */
 public final class NettyConnector implements Connector {
-
-  private static final int MAX_RETRANSMISSION_TIMEOUT_MS = 1000;
-
-  /** On a link with a longer round trip, a shorter timeout could cause spurious retransmissions. */
-  private static final long FAST_CONNECT_NANOS = 100_000_000;
-
   private final Supplier<@Nullable SslContext> sslContexts;
   private final HostResolver resolver;
 
@@ -124,15 +118,13 @@ public final class NettyConnector implements Connector {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
             .handler(connection)
             .connect(hosts.get(index), target.getPort());
-    long startNanos = System.nanoTime();
     connection.attachChannel(
         connectFuture,
         channel -> {
           addressIndexes.replace(target, index);
-          if (System.nanoTime() - startNanos < FAST_CONNECT_NANOS) {
+          if (RetransmissionTimeouts.limitBackoff(channel)) {
             RetransmissionTimeouts.setMinimum(
                 channel, RetransmissionTimeouts.CLIENT_LINK_MINIMUM_MS);
-            RetransmissionTimeouts.setMaximum(channel, MAX_RETRANSMISSION_TIMEOUT_MS);
           }
           startTls(channel, target);
         });
