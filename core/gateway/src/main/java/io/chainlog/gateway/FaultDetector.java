@@ -245,7 +245,7 @@ final class FaultDetector {
     }
     long waitedMs = TimeUnit.NANOSECONDS.toMillis(head.getAppendLink().getUnreachedNanos());
     streamMembers(route)
-        .filter(NodeLink::isResponsive)
+        .filter(NodeLink::isSteadilyReached)
         .forEach(follower -> follower.reportLateHead(route, waitedMs, /* isConnected= */ false));
   }
 

@@ -75,6 +75,14 @@ final class NodeLink implements Uplink.Owner {
   }
 
   /**
+   * Returns whether it has answered for longer than other links need to reconnect. After an outage
+   * of this gateway, the first node that answers proves nothing about the others.
+   */
+  boolean isSteadilyReached() {
+    return isResponsive() && appendLink.getReachedNanos() >= 2 * UNREACHABLE_NANOS;
+  }
+
+  /**
    * Tells this follower that the head of {@code route} is late.
    *
    * @param isConnected false only if that head {@linkplain #isUnreachable is unreachable}, because

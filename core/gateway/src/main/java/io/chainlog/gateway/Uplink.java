@@ -96,6 +96,7 @@ final class Uplink {
   private long probeNanos;
   private long silenceNanos;
   private long unreachedNanos;
+  private long reachedNanos;
   private long probeRoundTripNanos;
   private long minRoundTripNanos;
   private long recentDelayNanos;
@@ -161,6 +162,13 @@ final class Uplink {
   /** Returns the length of the present silence, across failed connections. */
   long getUnreachedNanos() {
     return unreachedNanos;
+  }
+
+  /**
+   * Returns for how long it has not been {@linkplain #isUnreached unreached}, once it was ready.
+   */
+  long getReachedNanos() {
+    return reachedNanos;
   }
 
   boolean isUnreached() {
@@ -337,6 +345,7 @@ final class Uplink {
         Math.max(MIN_IDLE_PROBE_INTERVAL_NANOS, linkCount * IDLE_PROBE_NANOS_PER_LINK);
     recentDelayNanos -= recentDelayNanos / DELAY_DECAY_DIVISOR;
     unreachedNanos += !isReady || isProbePending ? GatewayContext.TICK_NANOS : 0;
+    reachedNanos = isUnreached() ? 0 : reachedNanos + (isReady ? GatewayContext.TICK_NANOS : 0);
     if (connection == null) {
       if (nowNanos - reconnectNanos >= 0) {
         ensureConnecting();

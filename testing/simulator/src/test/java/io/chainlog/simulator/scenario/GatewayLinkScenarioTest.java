@@ -249,6 +249,25 @@ class GatewayLinkScenarioTest extends GatewayScenario {
   }
 
   @RepeatedTest(2)
+  void keepsAHeadThatAReturningGatewayReachesLast() {
+    startChain(3);
+    startGateways(3);
+    runFor(6_000);
+    long epoch = getChain().epoch();
+    Network.Rule outage = network.blockMessages(Network.matchMachine(gateway.getName()));
+    Network.Rule headLink = blockLinks(GatewayLinkFault.NO_TRAFFIC_TO_ONE_NODE, gateway);
+    runFor(8_000);
+
+    network.removeRule(outage);
+    // A connect timeout and the longest backoff.
+    runFor(1_500);
+    network.removeRule(headLink);
+    runFor(3_000);
+
+    assertThat(getChain().epoch()).isEqualTo(epoch);
+  }
+
+  @RepeatedTest(2)
   void movesAHeadWhoseLinksFromTheGatewaysGetEverSlower() {
     startFleet(2, List.of());
     startDirectClients();
