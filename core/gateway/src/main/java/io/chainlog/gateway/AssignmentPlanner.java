@@ -24,22 +24,31 @@ final class AssignmentPlanner {
         : new GatewayAssignment(0, seed, primary, chooseSpare(seed, primary));
   }
 
-  /** Returns the replacement of an assignment with an unavailable gateway, or null. */
+  /**
+   * Returns the replacement of an assignment with an unavailable gateway, or null. One that is not
+   * down stays as the spare, so a pause costs no handshake.
+   */
   @Nullable GatewayAssignment planRepair(GatewayAssignment current) {
     int local = getLocalNumber();
     boolean hasSpare = peers.isAvailable(current.spare());
     if (peers.isAvailable(current.primary())) {
       boolean isResponsible = local == current.primary() || local == current.spare();
       int spare =
-          isResponsible && !hasSpare
+          isResponsible && peers.isOnProbation(current.spare())
               ? chooseSpare(current.seed(), current.primary())
               : GatewayAssignment.NO_GATEWAY;
+      if (!peers.isDown(current.spare()) && peers.isOnProbation(spare)) {
+        return null;
+      }
       return spare == GatewayAssignment.NO_GATEWAY
           ? null
           : current.moveTo(current.primary(), spare);
     }
     if (hasSpare && local != current.spare() && local != current.primary()) {
       return null;
+    }
+    if (hasSpare && !peers.isDown(current.primary())) {
+      return planSwap(current);
     }
     int primary = hasSpare ? current.spare() : choosePrimary(current.seed());
     return primary == GatewayAssignment.NO_GATEWAY

@@ -19,12 +19,22 @@ import org.jspecify.annotations.Nullable;
  * <p>Moves cost handshakes and resends, so overloaded gateways must not pass their devices around.
  * A delay that most peers share, also because this gateway is the slow one, raises the timeout.
  *
+ * <p>A peer is unavailable from that timeout on, which only lets the devices that wait for it swap
+ * their two gateways. It is down once it has failed or stayed silent for longer than a busy host
+ * pauses it. Only then do all devices leave it, and connect to new spares.
+ *
  * <p>A gateway suspects a peer only while most members answer it. Otherwise its own links may have
  * failed, and it would take devices that it cannot serve.
  */
 final class PeerGateways {
   private static final long SUSPICION_NANOS = TimeUnit.MILLISECONDS.toNanos(70);
   private static final long MAX_SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** After a peer's pause, others get this long to end. A freeze then still costs under 300 ms. */
+  private static final long MAX_TOLERATED_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+
+  private static final long PAUSE_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long DOWN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   /** After this silence of one peer all are probed, so the common delay is known in time. */
   private static final long COMPARISON_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -57,6 +67,7 @@ final class PeerGateways {
     private final long hash;
     private int number;
     private boolean isAvailable = true;
+    private boolean isDown;
     private boolean hasFailed;
     private long probationNanos = MIN_PROBATION_NANOS;
     private long probationEndNanos;
@@ -87,12 +98,12 @@ final class PeerGateways {
     }
 
     boolean hasFailedRecently(long nowNanos) {
-      return hasFailed && !isStable(nowNanos);
+      return hasFailed && (isDown || nowNanos - probationEndNanos < 0);
     }
 
-    private void recordAvailability(boolean value, long nowNanos) {
-      isAvailable = value;
-      if (value) {
+    private void recordDown(boolean value, long nowNanos) {
+      isDown = value;
+      if (!value) {
         probationEndNanos = nowNanos + probationNanos;
         return;
       }
@@ -119,12 +130,18 @@ final class PeerGateways {
   private boolean servesKafka;
   private long suspicionNanos = SUSPICION_NANOS;
   private long nextComparisonNanos;
+  private long lastTickNanos;
+
+  /** Until then, the timeout is at least {@link #MAX_TOLERATED_PAUSE_NANOS}. */
+  private long pauseToleranceEndNanos;
 
   PeerGateways(GatewayContext context, NodeLinks nodes, Runnable failureListener) {
     this.context = context;
     this.nodes = nodes;
     this.failureListener = failureListener;
     this.nextComparisonNanos = context.getNowNanos();
+    this.lastTickNanos = nextComparisonNanos;
+    this.pauseToleranceEndNanos = nextComparisonNanos;
   }
 
   /** Returns this gateway, or null while it is not registered. */
@@ -139,6 +156,17 @@ final class PeerGateways {
   boolean isAvailable(int number) {
     Peer peer = findPeer(number);
     return peer != null && peer.isAvailable;
+  }
+
+  boolean isDown(int number) {
+    Peer peer = findPeer(number);
+    return peer == null || peer.isDown;
+  }
+
+  /** Returns whether it is down, or has been recently. */
+  boolean isOnProbation(int number) {
+    Peer peer = findPeer(number);
+    return peer == null || peer.isDown || peer.hasFailedRecently(context.getNowNanos());
   }
 
   /** Returns the links to the other listed gateways that could take all clients of this one. */
@@ -208,6 +236,7 @@ final class PeerGateways {
         localPeer = peer;
         servesKafka = !descriptor.kafkaAddress().isEmpty();
         peer.isAvailable = !isStopping;
+        peer.isDown = isStopping;
       }
     }
     peers = listedPeers;
@@ -241,7 +270,19 @@ final class PeerGateways {
     }
   }
 
+  void probePeer(int number, long nowNanos) {
+    Peer peer = findPeer(number);
+    if (peer != null && peer.link != null) {
+      peer.link.sendProbe(nowNanos);
+    }
+  }
+
   void handleTick(long nowNanos) {
+    if (localPeer != null && nowNanos - lastTickNanos >= SUSPICION_NANOS) {
+      // Devices have swapped away during this pause, and would only meet the next one.
+      localPeer.probationEndNanos = nowNanos + MIN_PROBATION_NANOS;
+    }
+    lastTickNanos = nowNanos;
     boolean needsComparison = false;
     for (Peer peer : peers) {
       if (peer.link != null) {
@@ -261,7 +302,10 @@ final class PeerGateways {
     updateAvailability();
   }
 
-  /** Returns the lower median of the peers' recent delays without the longest, or 0. */
+  /**
+   * Returns the recent delay that two thirds of the peers reach, or 0. The silence of one site in
+   * three leaves it at the median of the others.
+   */
   private long computeCommonDelayNanos() {
     long[] delays =
         streamLinks()
@@ -272,7 +316,7 @@ final class PeerGateways {
                         Math.min(link.getSilenceNanos(), MAX_COMMON_SILENCE_NANOS)))
             .sorted()
             .toArray();
-    return delays.length < 2 ? 0 : delays[(delays.length - 2) / 2];
+    return delays.length < 2 ? 0 : delays[(delays.length - 1) / 3];
   }
 
   private Stream<Uplink> streamLinks() {
@@ -280,6 +324,10 @@ final class PeerGateways {
   }
 
   private void updateAvailability() {
+    long nowNanos = context.getNowNanos();
+    long timeoutNanos =
+        Math.max(
+            suspicionNanos, nowNanos - pauseToleranceEndNanos < 0 ? MAX_TOLERATED_PAUSE_NANOS : 0);
     boolean hasNewFailure = false;
     for (Peer peer : peers) {
       Uplink link = peer.link;
@@ -287,16 +335,22 @@ final class PeerGateways {
         continue;
       }
       long remainingNanos =
-          (link.isReady() ? suspicionNanos : MAX_SUSPICION_NANOS) - link.getSilenceNanos();
+          (link.isReady() ? timeoutNanos : MAX_SUSPICION_NANOS) - link.getSilenceNanos();
       boolean isAvailable = !link.hasFailed() && remainingNanos > 0;
       if (peer.isAvailable
           && (link.hasFailed() || remainingNanos <= CONTACT_CHECK_NANOS)
           && !confirmOwnLinks(link)) {
         continue;
       }
-      if (isAvailable != peer.isAvailable) {
-        peer.recordAvailability(isAvailable, context.getNowNanos());
-        hasNewFailure |= !isAvailable;
+      boolean isDown =
+          !isAvailable && (peer.isDown || link.hasFailed() || link.getSilenceNanos() >= DOWN_NANOS);
+      if (isAvailable && !peer.isAvailable && !peer.isDown) {
+        pauseToleranceEndNanos = nowNanos + PAUSE_MEMORY_NANOS;
+      }
+      hasNewFailure |= (peer.isAvailable && !isAvailable) || (isDown && !peer.isDown);
+      peer.isAvailable = isAvailable;
+      if (isDown != peer.isDown) {
+        peer.recordDown(isDown, nowNanos);
       }
     }
     if (hasNewFailure) {

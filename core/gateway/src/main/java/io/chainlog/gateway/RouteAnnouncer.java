@@ -148,7 +148,8 @@ final class RouteAnnouncer {
 
   /**
    * Moves the devices of unavailable gateways. Only those that wait move at once, because thousands
-   * of new routes and polls would delay their appends. The sweep replaces unavailable spares.
+   * of new routes and polls would delay their appends. The others move once it is down, and the
+   * sweep replaces the spares.
    */
   void repairAssignments() {
     long nowNanos = context.getNowNanos();
@@ -156,7 +157,7 @@ final class RouteAnnouncer {
     for (Watcher watcher : watchers.values()) {
       if (watcher.reportExpiryNanos - nowNanos > 0) {
         answerPolls(watcher, this::planTakeover);
-      } else if (!peers.isAvailable(GatewayAssignment.decodeEpoch(watcher.epoch).primary())) {
+      } else if (peers.isDown(GatewayAssignment.decodeEpoch(watcher.epoch).primary())) {
         unmovedWatchers.add(watcher);
       }
     }
@@ -167,6 +168,12 @@ final class RouteAnnouncer {
 
   private @Nullable GatewayAssignment planTakeover(GatewayAssignment current) {
     return peers.isAvailable(current.primary()) ? null : planner.planRepair(current);
+  }
+
+  private @Nullable GatewayAssignment planIdleRepair(GatewayAssignment current) {
+    return peers.isAvailable(current.primary()) || peers.isDown(current.primary())
+        ? planner.planRepair(current)
+        : null;
   }
 
   private void moveDevices(int maxCount) {
@@ -186,6 +193,8 @@ final class RouteAnnouncer {
       watcher.takeoverWaitMs = FIRST_TAKEOVER_WAIT_MS;
     }
     watcher.reportExpiryNanos = context.getNowNanos() + REPORT_VALIDITY_NANOS;
+    // A device reports to a gateway outside its route only if its spare is silent too.
+    peers.probePeer(GatewayAssignment.decodeEpoch(watcher.epoch).spare(), context.getNowNanos());
     if (isLogHealthy) {
       // Gateways that only suspect each other cause no late append, so this move undoes none.
       watcher.takeoverMoveCount = -1;
@@ -231,7 +240,7 @@ final class RouteAnnouncer {
     }
     for (int count = Math.ceilDiv(unsweptWatchers.size(), sweepTickCount--); count > 0; count--) {
       Watcher watcher = unsweptWatchers.remove();
-      answerPolls(watcher, planner::planRepair);
+      answerPolls(watcher, this::planIdleRepair);
       if (nowNanos - watcher.epochNanos >= MIN_REBALANCE_AGE_NANOS
           && !context.condition.hasFault()) {
         answerPolls(watcher, current -> planner.planRebalance(current, reachesAllHeads, nowNanos));
