@@ -25,20 +25,23 @@ import org.jspecify.annotations.Nullable;
  *       operation needs it and the backoff of its {@link ConnectionHistory} has ended.
  *   <li>Connecting, with only {@code handshake}: becomes ready, or closed.
  *   <li>Ready, with only {@code connection}: becomes closed, or replacing when its {@link
- *       SilenceDetector} expires.
+ *       SilenceDetector} expires or at {@link #expediteReconnection}.
  *   <li>Replacing, with both: becomes ready on whichever responds first, or closed. After a short
  *       outage of the network that is the old one, so nothing is resent.
  * </ul>
  */
 final class EndpointSession extends PendingOperation implements Handshake.Listener {
-  private static final ResponseHandler PONG_HANDLER =
-      new ResponseHandler() {
-        @Override
-        public void handleResponse(Response response) {}
+  private record PongHandler(Runnable action) implements ResponseHandler {
+    static final PongHandler IGNORING = new PongHandler(() -> {});
 
-        @Override
-        public void handleConnectionLoss(ChainlogException cause) {}
-      };
+    @Override
+    public void handleResponse(Response response) {
+      action.run();
+    }
+
+    @Override
+    public void handleConnectionLoss(ChainlogException cause) {}
+  }
 
   private static final int MIN_DOWNLOAD_BYTES = 16 << 10;
 
@@ -59,6 +62,9 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   private @Nullable Connection connection;
 
   private @Nullable Handshake handshake;
+
+  /** Whether {@code handshake} continues until {@code connection} answers a ping. */
+  private boolean isReplacementEarly;
 
   /** The correlation id of the response that has arrived in part, or 0. */
   private long downloadCount;
@@ -248,9 +254,54 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     }
     boolean isResponsive = silence.hasReceivedWithin(maxAgeNanos, nowNanos);
     if (!isResponsive && !requests.isResponseOwed()) {
-      sendRequest(new Request.Ping(addHandler(PONG_HANDLER, nowNanos)));
+      sendPing(PongHandler.IGNORING, nowNanos);
     }
     return isResponsive;
+  }
+
+  /**
+   * Returns for how long a ping or a handshake has been unanswered, or {@link Long#MAX_VALUE} after
+   * a failed handshake. It connects if necessary, and pings if nothing has arrived within {@code
+   * maxAgeNanos}.
+   */
+  long measureUnresponsiveNanos(long maxAgeNanos, long nowNanos) {
+    if (!ensureReady(null, nowNanos)) {
+      if (history.hasHandshakeFailed()) {
+        return Long.MAX_VALUE;
+      }
+      long networkNanos = (Handshake.ROUND_TRIP_COUNT - 1) * getRoundTrips().getMinNanos();
+      return handshake == null ? 0 : nowNanos - history.getHandshakeStartNanos() - networkNanos;
+    }
+    if (!silence.isPingPending() && !silence.hasReceivedWithin(maxAgeNanos, nowNanos)) {
+      sendPing(PongHandler.IGNORING, nowNanos);
+    }
+    return silence.getPingWaitNanos(nowNanos);
+  }
+
+  /**
+   * Races a new connection against TCP's retransmissions, whose interval doubles for as long as an
+   * outage lasts. The caller has evidence of an outage, and a server with capacity for handshakes.
+   */
+  void expediteReconnection(long nowNanos) {
+    if (getRoundTrips().isSlowLink() || history.hasHandshakeFailed()) {
+      return;
+    }
+    if (connection != null && handshake == null && silence.allowsEarlyReplacement(nowNanos)) {
+      silence.recordTimeout();
+      // A retransmitted response does not show that this side's retransmissions have resumed.
+      sendPing(new PongHandler(this::cancelHandshake), nowNanos);
+      startHandshake();
+      isReplacementEarly = true;
+      context.operations.listOperation(this, nowNanos, Handshake.GRACE_NANOS);
+    }
+    if (handshake != null) {
+      handshake.shortenAttemptDelay();
+    }
+  }
+
+  private void sendPing(PongHandler handler, long nowNanos) {
+    sendRequest(new Request.Ping(addHandler(handler, nowNanos)));
+    silence.recordPing(nowNanos);
   }
 
   /** Returns the correlation id, never 0, of the request that the caller sends next. */
@@ -428,7 +479,9 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   public void handlePartialResponse(int correlationId) {
     silence.recordReceivedBytes(context.getNowNanos());
     partialCorrelationId = correlationId;
-    cancelHandshake();
+    if (!isReplacementEarly || correlationId != CONNECTION_CORRELATION_ID) {
+      cancelHandshake();
+    }
   }
 
   /** Once another node has been verified, a rejected certificate is a fault of this node alone. */
@@ -444,6 +497,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   }
 
   private void startHandshake() {
+    isReplacementEarly = false;
     history.recordHandshakeStart(pool.getCredential());
     handshake = new Handshake(context, address, createHello(ProtocolOptions.ALL), this);
   }

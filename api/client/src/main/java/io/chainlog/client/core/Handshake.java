@@ -31,6 +31,7 @@ final class Handshake {
 
   private static final long SECOND_ATTEMPT_DELAY_NANOS = 100_000_000;
   private static final long LATER_ATTEMPT_DELAY_NANOS = 700_000_000;
+  private static final long URGENT_ATTEMPT_DELAY_NANOS = 200_000_000;
 
   /**
    * The last part of each delay starts at a timer, so an overloaded thread reads its sockets first.
@@ -51,6 +52,7 @@ final class Handshake {
   private @Nullable Socket second;
   private long nextAttemptNanos;
   private boolean isInGracePeriod;
+  private long laterAttemptDelayNanos = LATER_ATTEMPT_DELAY_NANOS;
 
   Handshake(CoreContext context, String address, Request.Hello hello, Listener listener) {
     this.context = context;
@@ -83,10 +85,15 @@ final class Handshake {
         nextAttemptNanos = context.getNowNanos() + GRACE_NANOS;
       } else {
         closeSecondSocket();
-        second = openSocket(LATER_ATTEMPT_DELAY_NANOS);
+        second = openSocket(laterAttemptDelayNanos);
       }
     }
     return Math.min(remainingNanos, nextAttemptNanos - nowNanos);
+  }
+
+  /** Repeats lost SYNs more often, because the end of an outage shows only by one that passes. */
+  void shortenAttemptDelay() {
+    laterAttemptDelayNanos = URGENT_ATTEMPT_DELAY_NANOS;
   }
 
   boolean isConnected() {

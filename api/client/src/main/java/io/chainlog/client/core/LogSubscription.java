@@ -190,10 +190,11 @@ public final class LogSubscription extends PendingOperation implements Subscript
         session.abortAbandonedResponse();
       }
     }
+    long waitedNanos = isPaused ? 0 : nowNanos - lastResponseNanos - HEARTBEAT_NANOS;
     String replacement =
         attempt == null || attempt.isSlowDownload(nowNanos)
             ? null
-            : members.findBetterMember(attempt.session.getAddress(), nowNanos);
+            : members.findReplacement(attempt.session.getAddress(), waitedNanos, nowNanos);
     if (replacement != null
         && client
             .getReadPool()
@@ -207,7 +208,6 @@ public final class LogSubscription extends PendingOperation implements Subscript
     if (attempt != null && log.isResolved()) {
       attempt.subscribeIfConnected(log, nowNanos);
     }
-    long waitedNanos = isPaused ? 0 : nowNanos - lastResponseNanos - HEARTBEAT_NANOS;
     long delayNanos =
         client.getReadPool().getWatch(log).checkProgress(waitedNanos, failureCount > 0, nowNanos);
     return retryNanos - nowNanos > 0 ? Math.min(delayNanos, retryNanos - nowNanos) : delayNanos;

@@ -62,8 +62,17 @@ final class MemberSelector {
                 address -> Objects.requireNonNull(penalties.get(address)).startNanos() - nowNanos));
   }
 
-  /** Returns the member that a subscription at {@code address} should move to, or null. */
-  @Nullable String findBetterMember(String address, long nowNanos) {
+  /**
+   * Returns the member that a subscription at {@code address} should move to, or null.
+   *
+   * @param waitedNanos for how long a heartbeat has been overdue
+   */
+  @Nullable String findReplacement(String address, long waitedNanos, long nowNanos) {
+    String responsive = findResponsiveMember(address, waitedNanos, nowNanos);
+    return responsive != null ? responsive : findBetterMember(address, nowNanos);
+  }
+
+  private @Nullable String findBetterMember(String address, long nowNanos) {
     String local = findLocalMember(nowNanos);
     if (local != null) {
       return local.equals(address) ? null : local;
@@ -72,6 +81,31 @@ final class MemberSelector {
     return address.equals(preferred) || Objects.equals(preferred, log.getHeadAddress())
         ? null
         : preferred;
+  }
+
+  /**
+   * Returns one that answers pings if the one at {@code address} does not, or null. Heartbeats stop
+   * while a chain is broken, but pongs do not. A node that fails leaves the route sooner.
+   */
+  private @Nullable String findResponsiveMember(String address, long waitedNanos, long nowNanos) {
+    long lateNanos = RouteWatch.computeLateNanos(pool.getContext().roundTrips);
+    if (waitedNanos < (log.isGatewayRoute() ? 1 : RouteWatch.OUTSIDE_FACTOR) * lateNanos) {
+      return null;
+    }
+    long maxAgeNanos = Math.max(lateNanos, waitedNanos / 2);
+    if (pool.getSession(address).measureUnresponsiveNanos(maxAgeNanos, nowNanos) < lateNanos / 2) {
+      return null;
+    }
+    for (String other : log.getAddresses()) {
+      if (!other.equals(address)
+          && pool.getSession(other).ensureResponsive(lateNanos, nowNanos)
+          && pool.getSession(address).measureUnresponsiveNanos(maxAgeNanos, nowNanos)
+              >= lateNanos) {
+        recordFailure(address, nowNanos);
+        return other;
+      }
+    }
+    return null;
   }
 
   void recordFailure(String address, long nowNanos) {

@@ -3,8 +3,10 @@ package io.chainlog.client.core;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A late operation widens the watch: to the successor if it has no poll yet, then to all
  * members, and then to one node outside the route at a time, because the whole route may be
- * outdated.
+ * outdated. Gateways answer pings whatever their backlog, so there that search starts as soon as
+ * both leave one unanswered.
  */
 final class RouteWatch {
   private static final long IDLE_TIMEOUT_NANOS = 300_000_000_000L;
@@ -35,7 +38,7 @@ final class RouteWatch {
   /** Multiples of the late time after which the watch widens. */
   private static final int ALL_MEMBERS_FACTOR = 8;
 
-  private static final int OUTSIDE_FACTOR = 20;
+  static final int OUTSIDE_FACTOR = 20;
   private static final int OUTSIDE_HANDSHAKE_FACTOR = 80;
 
   private final CoreContext context;
@@ -73,13 +76,16 @@ final class RouteWatch {
   private long outsideStartNanos;
   private int outsideIndex;
 
+  /** Orders the outside addresses, because neighbours in the bootstrap list often fail together. */
+  private final long outsideOrderSeed;
+
   RouteWatch(SessionPool pool, CachedRoute log, boolean isForReads) {
     this.context = pool.getContext();
     this.pool = pool;
     this.log = log;
     this.isForReads = isForReads;
     jitterFactor = context.random.nextDouble(1, 2);
-    outsideIndex = context.random.nextInt(1 << 16);
+    outsideOrderSeed = context.random.nextLong();
     headAddress = log.getHeadAddress();
   }
 
@@ -429,17 +435,56 @@ final class RouteWatch {
       }
       hasUsableMember |= !poll.hasFailed();
     }
+    boolean isRouteSilent =
+        log.isGatewayRoute() && areGatewaysSilent(overdueNanos, lateNanos, nowNanos);
+    if (isRouteSilent) {
+      // A reader may use either gateway.
+      members.stream()
+          .limit(isForReads ? members.size() : 1)
+          .forEach(address -> pool.getSession(address).expediteReconnection(nowNanos));
+    } else if (isForReads && includesAll && areMembersProbed(members)) {
+      // Any member serves a reader. Direct appenders are too many for a handshake each.
+      pool.getSession(members.get(members.size() - 1)).expediteReconnection(nowNanos);
+    }
     // A backlog and an outage of the client's own link are likelier than an outdated route.
     // Gateways answer pings whatever their backlog, so a silent spare needs a replacement.
     boolean mayConnect =
         !hasUsableMember
+            || isRouteSilent
             || overdueNanos >= OUTSIDE_HANDSHAKE_FACTOR * lateNanos
             || (log.isGatewayRoute() && findWatchingFollower() == null);
     if ((!hasUsableMember && (overdueNanos >= lateNanos || members.isEmpty()))
+        || isRouteSilent
         || overdueNanos >= OUTSIDE_FACTOR * lateNanos) {
       pollOutsideNode(overdueNanos, lateNanos, mayConnect, nowNanos);
-      reportSilentGateways(overdueNanos, nowNanos);
+      if (isRouteSilent) {
+        reportSilentGateways(overdueNanos, nowNanos);
+      }
     }
+  }
+
+  private boolean areMembersProbed(List<String> members) {
+    return members.stream().filter(address -> pool.getSession(address).isProbed()).count() > 1
+        && members.stream()
+            .map(pool::getSession)
+            .allMatch(member -> member.isProbed() || !member.isReady());
+  }
+
+  /** Pings the spare, whose packet a report shares, and the primary only if the spare is late. */
+  private boolean areGatewaysSilent(long overdueNanos, long lateNanos, long nowNanos) {
+    List<String> gateways = log.getLastMembers();
+    long expectedNanos = Math.min(getExpectedWaitNanos(nowNanos), OUTSIDE_FACTOR * lateNanos);
+    if (gateways.isEmpty() || overdueNanos < lateNanos + expectedNanos) {
+      return false;
+    }
+    long maxAgeNanos = Math.max(lateNanos, overdueNanos / 2);
+    long spareNanos =
+        pool.getSession(gateways.get(gateways.size() - 1))
+            .measureUnresponsiveNanos(maxAgeNanos, nowNanos);
+    return spareNanos >= lateNanos / 2
+        && pool.getSession(gateways.get(0)).measureUnresponsiveNanos(maxAgeNanos, nowNanos)
+            >= lateNanos
+        && spareNanos >= 2 * lateNanos;
   }
 
   /** A reader uses either of its gateways, and needs another one only if it reaches neither. */
@@ -447,13 +492,7 @@ final class RouteWatch {
     if (isForReads
         && headAddress != null
         && findOutsideGateway() != null
-        && (reportedSession == null || nowNanos - reportNanos >= PROBE_INTERVAL_NANOS / 2)
-        && log.getAddresses().stream()
-            .map(pool::getSession)
-            .allMatch(
-                gateway ->
-                    !gateway.isReady()
-                        || gateway.getSilenceNanos(nowNanos) >= PROBE_INTERVAL_NANOS)) {
+        && (reportedSession == null || nowNanos - reportNanos >= PROBE_INTERVAL_NANOS / 2)) {
       reportHead(pool.getSession(headAddress), log.getLogId(), overdueNanos);
     }
   }
@@ -467,14 +506,29 @@ final class RouteWatch {
               Math.max(OUTSIDE_FACTOR / 2 * lateNanos, overdueNanos / 2),
               MAX_OUTSIDE_INTERVAL_NANOS);
       boolean hasFailed = outsidePoll.hasFailed() && !outsidePoll.getSession().isConnecting();
-      if (nowNanos - outsideStartNanos < intervalNanos / (hasFailed ? 16 : 1)) {
+      EndpointSession outside = outsidePoll.getSession();
+      // After several unanswered gateways, the client's own link is the likelier cause.
+      boolean isLost =
+          log.isGatewayRoute()
+              && overdueNanos < OUTSIDE_FACTOR * lateNanos
+              && !hasFailed
+              && !outside.isAwaitingWelcome()
+              && outside.measureUnresponsiveNanos(intervalNanos, nowNanos) >= lateNanos;
+      if (nowNanos - outsideStartNanos < intervalNanos / (hasFailed ? 16 : isLost ? 6 : 1)) {
         return;
       }
       removePoll(outsidePoll);
     }
-    List<String> addresses = log.listOutsideAddresses();
+    List<String> addresses =
+        log.listOutsideAddresses().stream()
+            .sorted(Comparator.comparingLong(this::computeOutsideRank))
+            .toList();
     // In an outage of the network, every client would otherwise start a handshake for each log.
-    List<String> readyAddresses = addresses.stream().filter(pool::isReady).toList();
+    List<String> readyAddresses =
+        addresses.stream()
+            .filter(pool::isReady)
+            .filter(address -> pool.getSession(address).getSilenceNanos(nowNanos) < lateNanos)
+            .toList();
     if (!mayConnect
         || (!readyAddresses.isEmpty()
             && overdueNanos < 2 * context.options.getSilenceTimeoutNanos())) {
@@ -486,6 +540,10 @@ final class RouteWatch {
       wasOutsideReady = outsidePoll.getSession().isReady();
       outsidePoll.ensureSent(nowNanos);
     }
+  }
+
+  private long computeOutsideRank(String address) {
+    return new SplittableRandom(outsideOrderSeed + address.hashCode()).nextLong();
   }
 
   private void scheduleIdleCheck() {

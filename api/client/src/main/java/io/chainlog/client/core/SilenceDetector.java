@@ -35,6 +35,8 @@ final class SilenceDetector {
   /** The size of the largest append since no response was outstanding. */
   private int largestAppendBytes;
 
+  private boolean isPingPending;
+  private long pingNanos;
   private boolean isProbed;
   private boolean isProbeExtended;
   private long probeDeadlineNanos;
@@ -84,6 +86,29 @@ final class SilenceDetector {
     lastReceiveNanos = nowNanos;
     silenceStartNanos = nowNanos;
     isProbed = false;
+    isPingPending = false;
+  }
+
+  boolean isPingPending() {
+    return isPingPending;
+  }
+
+  /** Records a ping for an operation. Unlike a probe, it starts no timeout. */
+  void recordPing(long nowNanos) {
+    pingNanos = isPingPending ? pingNanos : nowNanos;
+    isPingPending = true;
+  }
+
+  /** Returns for how long nothing has arrived since {@link #recordPing}, or 0. */
+  long getPingWaitNanos(long nowNanos) {
+    return isPingPending ? nowNanos - pingNanos : 0;
+  }
+
+  /** Returns whether this is the first silence, and no upload on the slowest link explains it. */
+  boolean allowsEarlyReplacement(long nowNanos) {
+    return isProbed
+        && silenceCount == 0
+        && getSilenceNanos(nowNanos) >= largestAppendBytes * SLOWEST_NANOS_PER_BYTE;
   }
 
   /** Records a response that had a handler. */
