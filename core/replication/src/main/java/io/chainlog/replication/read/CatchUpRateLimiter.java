@@ -9,13 +9,16 @@ final class CatchUpRateLimiter {
   private static final long MAX_LAG_MS = 60_000;
   private static final int ENTRIES_PER_COMMITTED_ENTRY = 3;
 
+  /**
+   * Commits come in bursts, and a reader waits for its link, so tokens must outlast both. The limit
+   * bounds the burst of a reader that resumes after a long pause.
+   */
+  private static final int MAX_SAVED_READ_COUNT = 64;
+
   private long commitOffset;
 
-  /**
-   * One token is one entry. Unused tokens do not accumulate, so a reader that resumes causes no
-   * burst.
-   */
-  private long tokenDeficit;
+  /** One token is one entry. A read may overdraw them. */
+  private long tokenCount;
 
   private long lagMs;
 
@@ -28,14 +31,14 @@ final class CatchUpRateLimiter {
     this.lagMs = lagMs;
   }
 
-  boolean tryAcquireEntries(long entryCount, long newCommitOffset) {
+  boolean tryAcquireEntries(long entryCount, long entriesPerRead, long newCommitOffset) {
     long newTokenCount = ENTRIES_PER_COMMITTED_ENTRY * (newCommitOffset - commitOffset);
-    tokenDeficit = Math.max(0, tokenDeficit - newTokenCount);
+    tokenCount = Math.min(tokenCount + newTokenCount, MAX_SAVED_READ_COUNT * entriesPerRead);
     commitOffset = newCommitOffset;
-    if (tokenDeficit > 0 || lagMs > MAX_LAG_MS) {
+    if (tokenCount < 0 || lagMs > MAX_LAG_MS) {
       return false;
     }
-    tokenDeficit = entryCount;
+    tokenCount -= entryCount;
     return true;
   }
 }

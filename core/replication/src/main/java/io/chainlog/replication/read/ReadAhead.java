@@ -132,12 +132,12 @@ final class ReadAhead {
     }
   }
 
-  /** Starts a read when {@code catchUpLimiter} or the pacer permits it, whichever is first. */
+  /** Starts each read when {@code catchUpLimiter} or the pacer permits it, whichever is first. */
   private void startNextRead() {
-    DiskRead read = findUnstartedRead();
-    if (read != null
+    DiskRead read;
+    while ((read = findUnstartedRead()) != null
         && catchUpLimiter.tryAcquireEntries(
-            read.toOffset - read.fromOffset, log.getCommitOffset())) {
+            read.toOffset - read.fromOffset, entriesPerRead, log.getCommitOffset())) {
       read.startRead(_ -> {});
     }
     if (!waitsForPacer && findUnstartedRead() != null) {

@@ -23,6 +23,9 @@ final class ReplicaSubscription {
   /** A tailing reader can leave the cache in a failover, and must catch up before any replay. */
   private static final long MAX_TAILING_LAG_MS = 10_000;
 
+  /** A reader that has taken nothing for this long has stopped, and needs no bandwidth. */
+  private static final long STOPPED_NANOS = 20 * Ticks.TICK_NANOS;
+
   private enum ArchiveRead {
     NONE,
     CALLING,
@@ -156,6 +159,17 @@ final class ReplicaSubscription {
       }
       sendOrRefuse(batches);
     }
+    if (isTailingBehindBacklog()) {
+      services.workScheduler().recordReaderBacklog();
+    }
+  }
+
+  private boolean isTailingBehindBacklog() {
+    return !replaying
+        && !closed
+        && nextOffset < log.getCommitOffset()
+        && !connection.isWritable()
+        && services.scheduler().getMonotonicNanos() - lastSendNanos < STOPPED_NANOS;
   }
 
   private void sendOrRefuse(List<RecordBatch> batches) {

@@ -1,6 +1,7 @@
 package io.chainlog.replication.schedule;
 
 import io.chainlog.protocol.Scheduler;
+import io.chainlog.replication.Ticks;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -14,28 +15,37 @@ public final class WorkScheduler {
   /** A backlog of this age is congestion, and not one large batch in transmission. */
   private static final long CONGESTION_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /** After a failover, a late tailing reader is back at a busy log's rate in about 0.3 s. */
-  private static final long CATCH_UP_DOUBLING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** A subscription whose connection is backlogged reports that at least in every tick. */
+  private static final long READER_BACKLOG_NANOS = 2 * Ticks.TICK_NANOS;
 
-  private static final long REPLAY_DOUBLING_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long PUSH_NANOS_PER_SUBSCRIPTION = TimeUnit.MICROSECONDS.toNanos(25);
   private static final long VISIT_NANOS_PER_SUBSCRIPTION = TimeUnit.MICROSECONDS.toNanos(200);
   private static final long MAX_READER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+  private final Scheduler scheduler;
   private final LongSupplier chainBacklogNanos;
   private final BandwidthShare catchUpShare;
   private final BandwidthShare replayShare;
+  private long readerBacklogNanos;
   private int subscriptionCount;
 
   /** {@code chainBacklogNanos} tells for how long some chain link has had unsent bytes. */
   public WorkScheduler(Scheduler scheduler, LongSupplier chainBacklogNanos) {
+    this.scheduler = scheduler;
     this.chainBacklogNanos = chainBacklogNanos;
-    catchUpShare = new BandwidthShare(scheduler, CATCH_UP_DOUBLING_NANOS, this::isChainCongested);
-    replayShare =
-        new BandwidthShare(
-            scheduler,
-            REPLAY_DOUBLING_NANOS,
-            () -> isChainCongested() || catchUpShare.hasWaiters());
+    readerBacklogNanos = scheduler.getMonotonicNanos() - READER_BACKLOG_NANOS;
+    catchUpShare = new BandwidthShare(scheduler, this::isChainCongested);
+    replayShare = new BandwidthShare(scheduler, () -> areReadersCongested() || isChainCongested());
+  }
+
+  /** Records that a tailing reader is behind because its connection has unsent bytes. */
+  public void recordReaderBacklog() {
+    readerBacklogNanos = scheduler.getMonotonicNanos();
+  }
+
+  private boolean areReadersCongested() {
+    return catchUpShare.hasWaiters()
+        || scheduler.getMonotonicNanos() - readerBacklogNanos < READER_BACKLOG_NANOS;
   }
 
   public boolean isChainCongested() {

@@ -104,7 +104,10 @@ final class PeerLink extends OutboundLink {
   @Override
   protected void initializeChannel(Channel channel) {
     channel.config().setRecvByteBufAllocator(PeerAcceptor.createReadAllocator());
-    channel.pipeline().addLast(new BacklogTimer());
+    // No append waits behind a copy's bytes, and its channel belongs to another thread.
+    if (purpose != Purpose.COPY) {
+      channel.pipeline().addLast(new BacklogTimer());
+    }
     expectReply(runtime, channel, this::handleReply);
   }
 

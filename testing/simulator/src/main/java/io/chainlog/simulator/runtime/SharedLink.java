@@ -9,6 +9,9 @@ import java.util.ArrayDeque;
 final class SharedLink {
   private static final int QUANTUM_BYTES = 8 << 10;
 
+  /** The unsent bytes from which a node's {@code BacklogTimer} runs. */
+  private static final int BACKLOG_BYTES = 256 << 10;
+
   private final EventLoop loop;
   private final ArrayDeque<SendQueue> busyQueues = new ArrayDeque<>();
 
@@ -65,13 +68,11 @@ final class SharedLink {
 
     /** Returns for how long more bytes have been unsent than the kernel accepts. */
     long getBacklogNanos() {
-      return getUnsentBytes() > Network.KERNEL_UNSENT_BYTES
-          ? loop.getNowNanos() - backlogStartNanos
-          : 0;
+      return getUnsentBytes() > BACKLOG_BYTES ? loop.getNowNanos() - backlogStartNanos : 0;
     }
 
     void addMessage(long byteCount, Runnable departure) {
-      if (getUnsentBytes() <= Network.KERNEL_UNSENT_BYTES) {
+      if (getUnsentBytes() <= BACKLOG_BYTES) {
         backlogStartNanos = loop.getNowNanos();
       }
       queuedBytes += byteCount;

@@ -17,12 +17,14 @@ import io.chainlog.simulator.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** A machine that runs the production client core over simulated connections. */
 public final class ClientMachine {
   private final SimulatedCluster cluster;
   private final String name;
+  private final SimulatedProcess process;
   private final ClientGroup group;
   private final List<SimulatedConnection> links = new ArrayList<>();
   private int connectionCount;
@@ -35,6 +37,23 @@ public final class ClientMachine {
   /** Its bootstrap addresses are the gateways if {@code usesGateways} and the cluster has any. */
   public ClientMachine(
       SimulatedCluster cluster, String name, Duration appendTimeout, boolean usesGateways) {
+    this(
+        cluster,
+        name,
+        usesGateways,
+        options ->
+            options
+                .setAppendTimeout(appendTimeout)
+                .setSubscriptionCreditBytes(
+                    (int) cluster.getLoop().drawLogUniform(1 << 10, 1 << 20)));
+  }
+
+  /** Its clients have the default options, as changed by {@code configureOptions}. */
+  public ClientMachine(
+      SimulatedCluster cluster,
+      String name,
+      boolean usesGateways,
+      UnaryOperator<ClientOptions.Builder> configureOptions) {
     this.cluster = cluster;
     this.name = name;
     var loop = cluster.getLoop();
@@ -44,18 +63,20 @@ public final class ClientMachine {
                 : cluster.getGateways().stream().map(SimulatedGateway::getName))
             .map(SimulatedCluster::formatAddress)
             .collect(Collectors.joining(","));
-    var options =
-        ClientOptions.builder(bootstrap)
-            .setAppendTimeout(appendTimeout)
-            .setSubscriptionCreditBytes((int) loop.drawLogUniform(1 << 10, 1 << 20))
-            .build();
-    var environment =
-        new CoreEnvironment(new SimulatedProcess(loop), this::openConnection, loop.getRandom());
+    var options = configureOptions.apply(ClientOptions.builder(bootstrap)).build();
+    process = new SimulatedProcess(loop);
+    var environment = new CoreEnvironment(process, this::openConnection, loop.getRandom());
     group = new ClientGroup(environment, options);
   }
 
   public String getName() {
     return name;
+  }
+
+  /** Stops the timers and the input of its clients for {@code durationNanos}. */
+  public void pauseProcess(long durationNanos) {
+    process.pauseProcess();
+    cluster.getLoop().schedule(durationNanos, process::resumeProcess);
   }
 
   public ClientCore createClient(String clientId) {
@@ -88,16 +109,28 @@ public final class ClientMachine {
     }
   }
 
+  private void deliverInput(Runnable input) {
+    if (process.isPaused()) {
+      process.deliverInput(input);
+    } else {
+      input.run();
+    }
+  }
+
   private Connection openConnection(String address, ConnectionListener listener) {
     SimulatedConnection link =
         cluster.openConnection(
             name,
             SimulatedCluster.parseMachine(address),
-            listener::handleResponse,
-            () -> listener.handleClose(new ChainlogException(ErrorCode.UNAVAILABLE, "reset")));
+            response -> deliverInput(() -> listener.handleResponse(response)),
+            () ->
+                deliverInput(
+                    () ->
+                        listener.handleClose(
+                            new ChainlogException(ErrorCode.UNAVAILABLE, "reset"))));
     links.add(link);
     connectionCount++;
-    link.connectSocket(listener::handleConnect);
+    link.connectSocket(() -> deliverInput(listener::handleConnect));
     return new Connection() {
       @Override
       public void sendRequest(Request request) {
