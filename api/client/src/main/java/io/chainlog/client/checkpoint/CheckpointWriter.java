@@ -170,12 +170,15 @@ final class CheckpointWriter {
 
   private CompletableFuture<Void> writeSubmission(Submission submission) {
     Save save = submission.save();
+    // Pinned first, because the end query can replace the client's id of a deleted log.
+    CompletableFuture<String> pinnedClientId = logs.findClientId(id);
     // A plain offset is checked when its fingerprint is read. This query runs beside the others.
     CompletableFuture<Void> endCheck =
         save.position().hasFingerprint() && save.epoch() == 0
-            ? logs.checkEndOffset(id.log(), save.position().offset())
+            ? pinnedClientId.thenCompose(
+                unused -> logs.checkEndOffset(id.log(), save.position().offset()))
             : CompletableFuture.allOf();
-    return logs.findClientId(id)
+    return pinnedClientId
         .thenCompose(unused -> completePosition(save, submission.view()))
         .thenCompose(
             completed ->
