@@ -254,6 +254,37 @@ final class LogCompactorTest {
     abandonsUntrimmedSnapshotThatEndsInALostEnd(/* hasPreviousSnapshot= */ false);
   }
 
+  /**
+   * The disks have returned to an image, and only the snapshot log was recovered from the archive.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonsUntrimmedSnapshotThatALostEndOfItsOwnLogFollows(boolean hasPreviousSnapshot) {
+    changeSetting("max.compaction.lag.ms", "0");
+    appendKeys(2);
+    appendValue("last", 1);
+    if (hasPreviousSnapshot) {
+      compactAfter(HOUR_MS);
+    }
+    appendValue("key-0", 1);
+    appendValue("key-1", 1);
+    cluster.timeMs += HOUR_MS;
+    assertThat(runStep()).isEqualTo(Step.SNAPSHOT);
+    cluster.log.entries.tailMap(3L).clear();
+    cluster.log.endOffset = 3;
+    cluster.snapshots.gaps.add(new LogGap(cluster.snapshots.endOffset, 1000, LogGap.Kind.END));
+    cluster.snapshots.endOffset = 1000;
+
+    appendValue("new", 1);
+    appendValue("newest", 1);
+    compactAfter(HOUR_MS);
+
+    assertThat(cluster.log.startOffset).isEqualTo(4);
+    assertThat(reader.readEntries(LOG, 0, 10).join().entries())
+        .map(entry -> new String(entry.getKey(), UTF_8))
+        .containsExactly("key-0", "key-1", "last", "new");
+  }
+
   @Test
   void abandonsUntrimmedSnapshotWithAnEntryOfALostRange() {
     changeSetting("max.compaction.lag.ms", "0");

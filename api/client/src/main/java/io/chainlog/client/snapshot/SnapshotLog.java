@@ -23,7 +23,9 @@ public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifes
   /**
    * Like {@link #fetchState(LogSource, LogName)}, but returns to the previous snapshot if the
    * newest one still awaits its trim and was made from entries that the log has since given up. It
-   * would serve those entries, and lack the values that they replaced.
+   * would serve those entries, and lack the values that they replaced. A later lost end of the
+   * snapshot log counts too: the archive may have returned pages to a cluster that was rolled back,
+   * and whose log has assigned their offsets again.
    *
    * @param compactedOffset what the log reported before this call
    */
@@ -71,16 +73,37 @@ public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifes
                         : search.hasEntry(gap.fromOffset(), gap.toOffset()));
       }
     }
-    return usesLostEntry
+    return usesLostEntry.thenCompose(
+        isUsed ->
+            isUsed || precedesLostEnd()
+                ? selectPreviousState(source, logRange, /* requiresCoverage= */ !isUsed)
+                : CompletableFuture.completedFuture(this));
+  }
+
+  /**
+   * Keeps this snapshot if it is applied, or if only it has the compacted keys and that suffices.
+   */
+  private CompletableFuture<SnapshotLog> selectPreviousState(
+      LogSource source, LogRange logRange, boolean requiresCoverage) {
+    long compactedOffset =
+        logRange.getCompactedOffset() > logRange.startOffset() ? logRange.getCompactedOffset() : 0;
+    return awaitsTrim(source)
         .thenCompose(
-            isUsed -> isUsed ? awaitsTrim(source) : CompletableFuture.completedFuture(false))
-        .thenCompose(
-            isOutdated ->
-                isOutdated
+            isPending ->
+                isPending
                     ? findManifest(source, name, range, manifest.firstPageOffset() - 1)
                         .thenApply(previous -> new SnapshotLog(name, range, previous))
                         .thenCompose(previous -> previous.selectValidState(source, logRange))
-                    : CompletableFuture.completedFuture(this));
+                    : CompletableFuture.completedFuture(this))
+        .thenApply(
+            selected ->
+                requiresCoverage && !selected.coversOffset(compactedOffset) ? this : selected);
+  }
+
+  private boolean precedesLostEnd() {
+    return range.gaps().stream()
+        .anyMatch(
+            gap -> gap.kind() == LogGap.Kind.END && gap.fromOffset() >= manifest.endPageOffset());
   }
 
   /**

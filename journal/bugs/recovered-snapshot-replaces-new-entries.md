@@ -1,0 +1,10 @@
+# A snapshot from the archive replaced entries that were acknowledged after a rollback
+
+- **Found by:** A model developer, from a lead that was only read, and then on real processes.
+- **Symptom:** All disks returned to block snapshots, and the cluster started without an adoption. The archive had a later snapshot of a compacted log, but not that log's later entries. Two of four newly acknowledged entries vanished at the next trim, their offsets returned entries from before the rollback, and a key had no value until then.
+- **Cause:** Each log searches the archive alone. The snapshot log recovered its pages and got a gap. The compacted log found nothing, and assigned the offsets again, which is `backup-offsets`. With no gap in that log, the snapshot counted as valid. After `adopt-node-state --from-backup` both logs get gaps, and two runs of that were correct.
+- **Fix:** `SnapshotLog` abandons a snapshot that awaits its trim and precedes a lost end of its own log, if the previous one covers the trimmed offsets.
+- **Rejected:** Giving the compacted log a gap when its snapshot log finds later pages. It can have resumed by then, so every cold start would have to wait for both searches.
+- **Test:** `LogCompactorTest.abandonsUntrimmedSnapshotThatALostEndOfItsOwnLogFollows`.
+- **Rerun:** All keys keep their values, before and after the next compaction.
+- **Cost:** A pending compaction is repeated after a restore or a lost end of the snapshot log.
