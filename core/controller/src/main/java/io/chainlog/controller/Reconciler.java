@@ -380,7 +380,10 @@ final class Reconciler {
         balanceStepCount < MAX_BALANCE_STEPS_PER_SWEEP
             ? Balancer.planStep(view, placement, nowMs < nextBalanceTimeMs)
             : null;
-    balanceStepCount += step == null ? 0 : 1;
+    if (step != null) {
+      balanceStepCount++;
+      observer.recordBalancingStep(step);
+    }
     return step;
   }
 

@@ -3,6 +3,7 @@ package io.chainlog.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.Suspicion;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,8 +16,8 @@ class StarvedNodeTest extends LoadFixture {
   @Test
   void keepsStarvedMembersWhileAppendsDoNotWait() {
     startBusyLog(7);
-    cluster.getMember(0).setStealPercent(60);
-    cluster.getMember(1).setStealPercent(60);
+    starveNode(cluster.getMember(0), 60);
+    starveNode(cluster.getMember(1), 60);
     cluster.runFor(30_000);
     assertThat(cluster.getChanges()).isEmpty();
   }
@@ -25,7 +26,7 @@ class StarvedNodeTest extends LoadFixture {
   void swapsStarvedFollowerOnceCommitsWait() {
     startBusyLog(6);
     ModelNode starved = cluster.getMember(1);
-    starved.setStealPercent(60);
+    starveNode(starved, 60);
     cluster.runFor(1000);
 
     setCommitLag(BACKLOG_ENTRY_COUNT);
@@ -34,10 +35,78 @@ class StarvedNodeTest extends LoadFixture {
     assertThat(cluster.getMemberIds()).hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keepsStarvedMemberWithHeadroomWhileAppendsWaitForAnotherCause(int memberIndex) {
+    startBusyLog(7);
+    cluster.getMember(memberIndex).setStealPercent(60);
+    setCommitLag(20_000);
+
+    cluster.runFor(30_000);
+
+    assertThat(cluster.getChanges()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void takesTheRoleOfAStarvedMemberDuringABackoff(int memberIndex) {
+    startBusyLog(7);
+    startLongBackoff();
+    ModelNode starved = cluster.getMember(memberIndex);
+    starveNode(starved, 60);
+    cluster.runFor(300);
+
+    setCommitLag(BACKLOG_ENTRY_COUNT);
+
+    cluster.waitUntil(200, () -> !cluster.getMember(memberIndex).equals(starved));
+  }
+
+  @Test
+  void swapsSlowFollowerDuringABackoffOnlyIfCommitsStayLate() {
+    startBusyLog(7);
+    startLongBackoff();
+    ModelNode slow = cluster.getMember(1);
+    slow.slowness = Suspicion.Slowness.PRESENT;
+    cluster.runFor(5000);
+    assertThat(cluster.getMemberIds()).contains(slow.id);
+
+    setCommitLag(BACKLOG_ENTRY_COUNT);
+
+    cluster.waitUntil(1500, () -> !cluster.getMemberIds().contains(slow.id));
+  }
+
+  @Test
+  void startsNoBackoffWithAHandoverForBalance() {
+    startCluster(6, 20_000);
+    cluster.runFor(60_000);
+    ModelNode head = cluster.getMember(0);
+    head.setUtilization(4, 40, 55);
+    cluster.waitUntil(5000, () -> !cluster.getMember(0).equals(head));
+    cluster.runFor(1000);
+
+    swapSlowFollower(300);
+
+    swapSlowFollower(500);
+  }
+
+  @Test
+  void removesStarvedMemberOfAChainWithoutABetterOne() {
+    startBusyLog(9);
+    List<String> starvedIds = cluster.getMemberIds();
+    starvedIds.forEach(id -> starveNode(cluster.getNode(id), 70));
+    starveNode(cluster.getNode(listStandbyIds(cluster.getLog()).getFirst()), 70);
+
+    setCommitLag(20_000);
+
+    cluster.waitUntil(
+        1000,
+        () -> !starvedIds.containsAll(cluster.getMemberIds()) || cluster.getMemberIds().size() < 3);
+  }
+
   @Test
   void keepsMembersIfAllNodesAreStarved() {
     startBusyLog(6);
-    cluster.nodes.forEach(node -> node.setStealPercent(60));
+    cluster.nodes.forEach(node -> starveNode(node, 60));
     setCommitLag(BACKLOG_ENTRY_COUNT);
     cluster.runFor(30_000);
     assertThat(cluster.getChanges()).isEmpty();
@@ -48,7 +117,7 @@ class StarvedNodeTest extends LoadFixture {
     startBusyLog(7);
     ModelNode head = cluster.getMember(0);
     ModelNode tail = cluster.getMember(2);
-    head.setStealPercent(60);
+    starveNode(head, 60);
     cluster.runFor(1000);
 
     setCommitLag(BACKLOG_ENTRY_COUNT);
@@ -89,8 +158,8 @@ class StarvedNodeTest extends LoadFixture {
   @Test
   void changesNothingForBriefWaitsWhileManyHostsSteal() {
     startBusyLogAmongStealingHosts();
-    cluster.getMember(0).setStealPercent(60);
-    cluster.getMember(1).setStealPercent(60);
+    starveNode(cluster.getMember(0), 60);
+    starveNode(cluster.getMember(1), 60);
 
     for (int count = 0; count < 20; count++) {
       setCommitLag(BACKLOG_ENTRY_COUNT);
@@ -107,7 +176,7 @@ class StarvedNodeTest extends LoadFixture {
   void endsLastingWaitWithoutACopyWhileManyHostsSteal(int memberIndex) {
     startBusyLogAmongStealingHosts();
     ModelNode starved = cluster.getMember(memberIndex);
-    starved.setStealPercent(60);
+    starveNode(starved, 60);
 
     setCommitLag(BACKLOG_ENTRY_COUNT);
 
@@ -119,7 +188,7 @@ class StarvedNodeTest extends LoadFixture {
   @ValueSource(ints = {0, 1})
   void keepsRoleIfNoOtherNodeLosesFarLess(int memberIndex) {
     startBusyLogAmongStealingHosts();
-    cluster.getMember(memberIndex).setStealPercent(45);
+    starveNode(cluster.getMember(memberIndex), 45);
 
     setCommitLag(BACKLOG_ENTRY_COUNT);
     cluster.runFor(2500);
@@ -148,11 +217,11 @@ class StarvedNodeTest extends LoadFixture {
 
   /** 3,000 entries are a wait of 150 ms, and 20,000 one of a second. */
   @ParameterizedTest
-  @CsvSource({"3000, 2900", "20000, 400"})
+  @CsvSource({"3000, 300", "20000, 0"})
   void shortensChainOnlyForALastingWaitAndReadmitsTheFollower(int lagEntryCount, long toleratedMs) {
     startBusyLog(3);
     ModelNode starved = cluster.getMember(2);
-    starved.setStealPercent(60);
+    starveNode(starved, 60);
     setCommitLag(lagEntryCount);
     cluster.runFor(toleratedMs);
     assertThat(cluster.getChanges()).isEmpty();
@@ -179,7 +248,7 @@ class StarvedNodeTest extends LoadFixture {
   void movesStarvedHeadWhoseAppendsKeepWaitingForAdmission() {
     startBusyLogAmongStealingHosts();
     ModelNode head = cluster.getMember(0);
-    head.setStealPercent(60);
+    starveNode(head, 60);
 
     head.hasBacklog = true;
 
@@ -214,6 +283,22 @@ class StarvedNodeTest extends LoadFixture {
     assertThat(cluster.getMemberIds()).contains(middle.id).doesNotContain(head.id);
   }
 
+  /** Four swaps of running members start a backoff of 16 s. */
+  private void startLongBackoff() {
+    for (int count = 0; count < 4; count++) {
+      swapSlowFollower(5000);
+    }
+    cluster.runFor(1000);
+  }
+
+  private void swapSlowFollower(long timeoutMs) {
+    ModelNode slow = cluster.getMember(1);
+    slow.slowness = Suspicion.Slowness.PRESENT;
+    cluster.waitUntil(timeoutMs, () -> !cluster.getMemberIds().contains(slow.id));
+    slow.slowness = Suspicion.Slowness.NONE;
+    cluster.runFor(200);
+  }
+
   private void startBusyLogAmongStealingHosts() {
     startBusyLog(7);
     cluster.nodes.forEach(node -> node.setStealPercent(25));
@@ -222,6 +307,14 @@ class StarvedNodeTest extends LoadFixture {
   private void startBusyLog(int nodeCount) {
     startCluster(nodeCount, 20_000);
     cluster.runFor(60_000);
+    // No node is relaxed enough for the balancer to relieve a saturated head.
+    cluster.nodes.forEach(node -> node.setUtilization(4, 10, 62));
+  }
+
+  /** The stolen time saturates {@code node}. */
+  private static void starveNode(ModelNode node, int stealPercent) {
+    node.setUtilization(4, 10, 85);
+    node.setStealPercent(stealPercent);
   }
 
   private void setCommitLag(int entryCount) {

@@ -1,5 +1,7 @@
 package io.chainlog.cluster;
 
+import io.chainlog.cluster.wire.SinceVersion;
+
 /**
  * What a member sees of its chain's service to clients.
  *
@@ -8,9 +10,15 @@ package io.chainlog.cluster;
  *     round
  * @param diskStalled whether this member's own disk keeps it from syncing the log
  * @param headFaultReport what this member, or the clients that wait at it, report about the head
+ * @param waitMs from a head: the delay of its client queues plus the age of its oldest uncommitted
+ *     append, which includes the wait for admission
  */
 public record ChainActivity(
-    boolean busy, int stallMs, boolean diskStalled, HeadFaultReport headFaultReport) {
+    boolean busy,
+    int stallMs,
+    boolean diskStalled,
+    HeadFaultReport headFaultReport,
+    @SinceVersion(ClusterVersion.RELEASE_1_3) int waitMs) {
   public static final ChainActivity IDLE = new ChainActivity(false, 0, false, HeadFaultReport.NONE);
   public static final ChainActivity BUSY = new ChainActivity(true, 0, false, HeadFaultReport.NONE);
 
@@ -26,6 +34,15 @@ public record ChainActivity(
     OVERLOADED,
     /** Clients are late, and the head admits no append at all. */
     UNREACHABLE
+  }
+
+  public ChainActivity(
+      boolean busy, int stallMs, boolean diskStalled, HeadFaultReport headFaultReport) {
+    this(busy, stallMs, diskStalled, headFaultReport, /* waitMs= */ 0);
+  }
+
+  public ChainActivity withWaitMs(int nextWaitMs) {
+    return new ChainActivity(busy, stallMs, diskStalled, headFaultReport, nextWaitMs);
   }
 
   /** Returns whether it reports a problem. */

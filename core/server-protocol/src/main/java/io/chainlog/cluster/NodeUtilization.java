@@ -19,6 +19,9 @@ public record NodeUtilization(
     int stealPercent) {
   public static final NodeUtilization UNKNOWN = new NodeUtilization(0, 0, 0, 0, 0);
 
+  /** Healthy virtual machines lose up to a third of their time for minutes. */
+  public static final int MIN_STARVED_PERCENT = 40;
+
   /** Returns the share of the processors that was not idle. */
   public int computeProcessorPercent() {
     return coreCount == 0 ? 0 : 100 - idleMillicores / (10 * coreCount);

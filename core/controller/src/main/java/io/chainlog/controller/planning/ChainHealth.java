@@ -35,7 +35,7 @@ public final class ChainHealth {
   private @Nullable List<ReplicaView> writableMembers;
 
   public ChainHealth(ChainView view) {
-    this(view, FailureDetector.findFailures(view));
+    this(view, findFailures(view));
   }
 
   ChainHealth(ChainView view, SortedMap<String, String> failures) {
@@ -45,6 +45,15 @@ public final class ChainHealth {
         view.getRegisteredMembers().stream()
             .filter(member -> !failures.containsKey(member.getId()))
             .toList();
+  }
+
+  private static SortedMap<String, String> findFailures(ChainView view) {
+    SortedMap<String, String> failures = FailureDetector.findFailures(view);
+    ReplicaView starved = failures.isEmpty() ? new Starvation(view).findLeavingMember() : null;
+    if (starved != null) {
+      failures.put(starved.getId(), "it " + starved.node().formatStarvation());
+    }
+    return failures;
   }
 
   public ChainView getView() {
@@ -102,9 +111,6 @@ public final class ChainHealth {
     }
     if (isRedundantInOutage(replica)) {
       return new RemovalPlan(RemovalPriority.IMMEDIATE, "is no longer needed during the outage");
-    }
-    if (failures.isEmpty() && Starvation.removesFollower(view, workingMembers, replica)) {
-      return new RemovalPlan(RemovalPriority.IMMEDIATE, node.formatStarvation());
     }
     if (node.node().draining()) {
       return new RemovalPlan(RemovalPriority.AFTER_REPLACEMENT, "is draining");
@@ -253,7 +259,7 @@ public final class ChainHealth {
    */
   private boolean isDueForSlownessRemoval(ReplicaView member) {
     return !view.isHead(member)
-        && (!view.inBackoff() || workingMembers.size() > view.topic().chainLength())
+        && (!view.defersSlownessChange() || workingMembers.size() > view.topic().chainLength())
         && (workingMembers.size() > view.topic().chainLength()
             ? isSlow(member, Slowness.PRESENT)
             : isWorthReplacing(member))

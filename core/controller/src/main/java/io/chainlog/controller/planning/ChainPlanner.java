@@ -220,9 +220,13 @@ final class ChainPlanner {
             .sorted(Comparator.comparingLong(view::estimateBytesToCopy))
             .sorted(
                 Comparator.comparing(learner -> Admission.assessLearner(learner, retainedMembers)))
+            .sorted(Comparator.comparing(view::avoidsStarvedNode))
             .sorted(Comparator.comparing(learner -> learner.node().isDiskFull()))
             .toList();
     for (ReplicaView learner : readyLearners) {
+      if (hasJoined && view.isQuorum(members) && view.avoidsStarvedNode(learner)) {
+        continue;
+      }
       if (vacancies.tryFill(learner)
           || (!hasJoined && health.savesCopying(learner))
           || (isNeededForReads(learner) && countMembers(ReplicaView::hasAllEntries) == 0)) {

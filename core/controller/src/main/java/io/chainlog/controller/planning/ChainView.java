@@ -103,6 +103,13 @@ public record ChainView(
     return backoffMs > 0;
   }
 
+  /** A backoff delays the change for a slow member, but does not let commits stay late. */
+  boolean defersSlownessChange() {
+    return inBackoff()
+        && getReplica(log.getMemberIdentities().getFirst()).durations().lateCommitMs()
+            < Math.max(Timeouts.LIVE_MS, backoffMs / 16);
+  }
+
   /** Returns whether the head reports that its own work explains late clients. */
   public boolean hasBacklog() {
     return !log.chain().members().isEmpty()
@@ -114,7 +121,8 @@ public record ChainView(
 
   /** Returns whether the chain should rather stay short than take {@code candidate} back now. */
   boolean avoidsStarvedNode(ReplicaView candidate) {
-    return candidate.node().health().starved()
+    // Its figure falls with its load, so it must fall further than to the limit of starvation.
+    return candidate.node().health().steal() != NodeHealth.Steal.USUAL
         && candidate.avoided()
         && isBusy()
         && shortMs < Timeouts.STARVED_MEMBER_DELAY_MS

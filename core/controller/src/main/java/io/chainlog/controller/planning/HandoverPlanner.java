@@ -21,21 +21,25 @@ final class HandoverPlanner {
   static Change.@Nullable PutLog planHandover(ChainHealth health, Placement placement) {
     ChainView view = health.getView();
     List<ReplicaView> members = health.getWorkingMembers();
-    if (!view.log().isActive()
-        || !health.getFailures().isEmpty()
-        || !members.stream().allMatch(member -> member.node().isLive())) {
+    if (!view.log().isActive() || !health.getFailures().isEmpty()) {
       return null;
     }
     ReplicaView head = members.getFirst();
+    ReplicaView successor = new Starvation(view).findSuccessor(health, placement);
+    if (successor != null) {
+      return ChainPlanner.planHandover(
+          health, successor, "head %s %s".formatted(head.getId(), head.node().formatStarvation()));
+    }
+    if (!members.stream().allMatch(member -> member.node().isLive())) {
+      return null;
+    }
     HeadFaultReport faultReport =
         members.stream()
             .skip(1)
             .map(member -> member.getActivity(view.getEpoch()).headFaultReport())
             .max(Comparator.naturalOrder())
             .orElse(HeadFaultReport.NONE);
-    boolean isStarved = Starvation.movesHead(health, head, placement);
-    String fault =
-        isStarved ? head.node().formatStarvation() : findFault(health, head, faultReport);
+    String fault = findFault(health, head, faultReport);
     if (fault == null) {
       return null;
     }
@@ -48,7 +52,6 @@ final class HandoverPlanner {
             member ->
                 acceptsAnyTarget
                     || (member.node().acceptsHeadRole()
-                        && (!isStarved || Starvation.losesFarLess(member, head))
                         && placement.hasHeadCapacity(member.getId())))
         .min(
             Comparator.comparing((ReplicaView member) -> !isProvenTarget(view, member))
@@ -92,7 +95,7 @@ final class HandoverPlanner {
     if (faultReport == HeadFaultReport.OVERLOADED && canAdmit) {
       return "is not busy, but many of its clients are late";
     }
-    return !health.getView().inBackoff()
+    return !health.getView().defersSlownessChange()
             && health.isWorthReplacing(head)
             && (health.isSlow(head, Suspicion.Slowness.LASTING) || areFollowersPrompt(health))
         ? head.node().formatSlowness()

@@ -256,6 +256,7 @@ final class LearnerPlanner {
       return view.getRegisteredLearners().stream().allMatch(view::isStalledLearner);
     }
     return view.shortMs() >= Timeouts.SPARE_DELAY_MS
+        || new Starvation(view).needsSpare()
         || (!isUrgent && view.getChain().members().size() >= view.topic().chainLength());
   }
 

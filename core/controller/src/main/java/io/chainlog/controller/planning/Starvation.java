@@ -1,77 +1,77 @@
 package io.chainlog.controller.planning;
 
+import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.ReplicaReport;
-import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.Suspicion.Slowness;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a starved member loses its role. It answers in time and so counts as busy, but its
- * backlog may grow for as long as it stays. The more a change costs, and the more hosts steal, the
- * longer commits must have been late. See {@code journal/stolen-time.md}.
+ * Bounds the wait behind a starved member, which answers in time and so counts as busy. It loses
+ * its role once the log's appends have waited long enough, if a better node exists. Neither a
+ * backlog nor the log's backoff protects it. See {@code journal/stolen-time.md}.
  */
 public final class Starvation {
-  /** Commits are late from this wait. */
+  /** Commits are late from this wait. Twice that pays for a swap or a handover. */
   private static final long LATE_DELAY_MS = 100;
 
-  /** For how long commits must be late before a swap or a handover, which cost about as much. */
-  private static final long SWAP_LATE_MS = 500;
+  /** A wait of this length, or late commits for this long, also pay for a shorter chain. */
+  private static final long MAX_DELAY_MS = 400;
 
-  /** The same before the chain becomes shorter and another node copies the log. */
-  private static final long REMOVAL_LATE_MS = 3000;
+  private final ChainView view;
+  private final List<ReplicaView> members;
+  private final long waitMs;
+  private final long lateMs;
 
-  /** A wait that shows sooner that the log does not keep up. */
-  private static final long REMOVAL_DELAY_MS = 1000;
-
-  private Starvation() {}
+  /** No member of {@code view} may have failed. */
+  Starvation(ChainView view) {
+    this.view = view;
+    members = view.getRegisteredMembers();
+    ReplicaReport report =
+        members.isEmpty() || view.log().isFenced()
+            ? null
+            : members.getFirst().findReport(view.getEpoch());
+    // What an append has waited in earlier epochs says nothing about the present members.
+    waitMs = report == null ? 0 : Math.min(estimateWaitMs(report), view.epochAgeMs());
+    lateMs = report == null ? 0 : members.getFirst().durations().lateCommitMs();
+  }
 
   public static boolean hasLateCommits(ReplicaReport head) {
-    return estimateCommitDelayMs(head) >= LATE_DELAY_MS;
+    return estimateWaitMs(head) >= LATE_DELAY_MS;
   }
 
-  /** Returns whether {@code follower} should leave at once. No member may have failed. */
-  static boolean removesFollower(ChainView view, List<ReplicaView> members, ReplicaView follower) {
-    if (!isStarvedInSteadyEpoch(view, follower)
-        || !view.isMember(follower)
-        || view.isHead(follower)) {
-      return false;
-    }
+  /** Returns the member to which a starved head should hand over, or null. */
+  @Nullable ReplicaView findSuccessor(ChainHealth health, Placement placement) {
     ReplicaView head = members.getFirst();
-    long delayMs = estimateCommitDelayMs(view, head);
-    long lateMs = head.durations().lateCommitMs();
-    if (delayMs < LATE_DELAY_MS
-        || !view.isQuorum(
-            members.stream()
-                .filter(member -> member.node().isUsable() && member.hasAllEntries())
-                .filter(member -> view.isHead(member) || !member.node().health().starved())
-                .toList())) {
-      return false;
+    // A follower that does not poll would not learn the epoch. A starved head polls late.
+    if (!(isDue(head) || hasBacklogOutsideHead(placement))
+        || !members.stream().skip(1).allMatch(member -> member.node().isLive())) {
+      return null;
     }
-    if (lateMs >= (delayMs >= REMOVAL_DELAY_MS ? SWAP_LATE_MS : REMOVAL_LATE_MS)) {
-      return true;
-    }
-    return (follower.node().health().starvedAlone() || lateMs >= SWAP_LATE_MS)
-        && Admission.listStandbys(view, members, follower).stream()
-            .anyMatch(standby -> losesFarLess(standby, follower));
+    return health.getRetainedMembers().stream()
+        .filter(member -> isBetter(member, head) && ChainPlanner.canBecomeHead(view, member))
+        .filter(
+            member -> member.node().acceptsHeadRole() && placement.hasHeadCapacity(member.getId()))
+        .min(ChainPlanner.createHeadRanking(health, placement.getLoads()))
+        .orElse(null);
   }
 
-  /** Unlike any other busy head, a starved one would leave its backlog to a faster node. */
-  static boolean movesHead(ChainHealth health, ReplicaView head, Placement placement) {
-    ChainView view = health.getView();
-    if (!isStarvedInSteadyEpoch(view, head) || !view.hasBacklog()) {
-      return false;
+  /** Returns whether a starved member stays only because the chain cannot commit without it. */
+  boolean needsSpare() {
+    return isOverdue() && members.stream().anyMatch(this::isDue);
+  }
+
+  /** Returns the member that should leave the chain at once, or null. */
+  @Nullable ReplicaView findLeavingMember() {
+    if (waitMs < LATE_DELAY_MS) {
+      return null;
     }
-    // Appends that wait for their admission show in no other figure.
-    if (placement.getLoads().getLogLoad(view.getChain().logId()).hasLastingBacklog()) {
-      return true;
-    }
-    NodeView node = head.node();
-    // This is the mean of a second.
-    long clientDelayMs = node.getDelay().clientMicros() / 1000;
-    return node.health().starvedAlone()
-        ? node.isSaturated()
-            || health.isSlow(head, Suspicion.Slowness.PRESENT)
-            || estimateCommitDelayMs(view, head) + clientDelayMs >= LATE_DELAY_MS
-        : head.durations().lateCommitMs() >= SWAP_LATE_MS || clientDelayMs >= LATE_DELAY_MS;
+    return members.stream()
+        .filter(member -> isDue(member) && canLeave(member))
+        .max(Comparator.comparing(view::isHead).thenComparingInt(Starvation::getStealPercent))
+        .orElse(null);
   }
 
   /**
@@ -85,29 +85,80 @@ public final class Starvation {
     };
   }
 
+  /** The head does not measure the wait of appends in its sockets and in the gateways. */
+  private boolean hasBacklogOutsideHead(Placement placement) {
+    ReplicaView head = members.getFirst();
+    if (!view.hasBacklog() || view.epochAgeMs() < MAX_DELAY_MS) {
+      return false;
+    }
+    return head.node().health().starvedAlone()
+        ? isBottleneck(head.node()) || ChainHealth.isSlow(view, head, Slowness.PRESENT)
+        : isBottleneck(head.node())
+            && placement.getLoads().getLogLoad(view.getChain().logId()).hasLastingBacklog();
+  }
+
+  /** If few hosts steal, a target is likely to stay better, so the first late report suffices. */
+  private boolean isDue(ReplicaView member) {
+    return isBottleneck(member.node())
+        && (isOverdue()
+            || waitMs >= (member.node().health().starvedAlone() ? 1 : 2) * LATE_DELAY_MS);
+  }
+
+  /** Most starved nodes have enough headroom, and then a wait has another cause. */
+  private static boolean isBottleneck(NodeView node) {
+    NodeDelay delay = node.getDelay();
+    return node.health().starved()
+        && (node.isSaturated()
+            || (delay.clientMicros() + (long) delay.roundTripMicros()) / 1000 >= LATE_DELAY_MS / 2);
+  }
+
+  /** The appends that wait for an activation have also waited for the previous epoch. */
+  private boolean isOverdue() {
+    return Math.max(waitMs, lateMs) >= (view.log().isActive() ? MAX_DELAY_MS : MAX_DELAY_MS / 2);
+  }
+
+  private boolean canLeave(ReplicaView starved) {
+    List<ReplicaView> others =
+        members.stream()
+            .filter(member -> !member.isSameNode(starved))
+            .filter(member -> member.node().isUsable() && !member.node().isDiskFull())
+            .toList();
+    List<ReplicaView> standbys =
+        Admission.listStandbys(view, members, starved).stream()
+            .filter(standby -> isBetter(standby, starved))
+            .toList();
+    var nextMembers = new ArrayList<>(standbys);
+    nextMembers.addAll(others);
+    if (!view.isQuorum(nextMembers) || others.stream().noneMatch(ReplicaView::hasAllEntries)) {
+      return false;
+    }
+    if (view.isHead(starved)) {
+      // After a handover, the new epoch would wait for the rest of its queue.
+      return waitMs >= MAX_DELAY_MS
+          && others.stream()
+              .anyMatch(
+                  other -> isBetter(other, starved) && ChainPlanner.canBecomeHead(view, other));
+    }
+    // If all members are starved, only a vacancy brings a better node.
+    return !standbys.isEmpty()
+        || waitMs >= MAX_DELAY_MS
+        || (isOverdue() && others.stream().anyMatch(other -> isBetter(other, starved)));
+  }
+
   /** A node's figure falls slowly, so a low one has held for seconds. */
-  static boolean losesFarLess(ReplicaView target, ReplicaView starved) {
-    return 2 * target.node().getUtilization().stealPercent()
-        <= starved.node().getUtilization().stealPercent();
+  private boolean isBetter(ReplicaView target, ReplicaView starved) {
+    return 2 * getStealPercent(target) <= getStealPercent(starved)
+        || (waitMs >= MAX_DELAY_MS && !target.node().health().starved());
   }
 
-  /** A new epoch has the backlog of its own change. */
-  private static boolean isStarvedInSteadyEpoch(ChainView view, ReplicaView replica) {
-    return replica.node().health().starved()
-        && view.log().isActive()
-        && view.epochAgeMs() >= Timeouts.LIVE_MS
-        && !view.inBackoff();
+  private static int getStealPercent(ReplicaView replica) {
+    return replica.node().getUtilization().stealPercent();
   }
 
-  private static long estimateCommitDelayMs(ChainView view, ReplicaView head) {
-    ReplicaReport report = head.findReport(view.getEpoch());
-    return report == null ? 0 : estimateCommitDelayMs(report);
-  }
-
-  /** Returns for how long the head's uncommitted entries keep the chain busy at its rate. */
-  private static long estimateCommitDelayMs(ReplicaReport head) {
-    return head.appendsPerSecond() < LogLoad.MIN_SIGNIFICANT_WORK
-        ? 0
+  /** Below cluster version 5, only the uncommitted entries of a head show its wait. */
+  private static long estimateWaitMs(ReplicaReport head) {
+    return head.activity().waitMs() > 0 || head.appendsPerSecond() < LogLoad.MIN_SIGNIFICANT_WORK
+        ? head.activity().waitMs()
         : 1000 * (head.endPosition().offset() - head.commitOffset()) / head.appendsPerSecond();
   }
 }

@@ -1,6 +1,7 @@
 package io.chainlog.controller.session;
 
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.NodeHealth;
@@ -48,7 +49,7 @@ public final class ClusterObserver {
   private final NodeLoads loads;
   private final LoadTracker loadTracker;
   private final SiteOutages siteOutages;
-  private NodeHealthIndex healthIndex = new NodeHealthIndex(List.of());
+  private NodeHealthIndex healthIndex = new NodeHealthIndex(List.of(), List.of());
 
   private Set<String> unreachedNodeIds = Set.of();
   private boolean correlatedPollTimeout;
@@ -81,7 +82,7 @@ public final class ClusterObserver {
     LogRecord previous = getTimers(logId).getLog();
     loads.addLog(previous, -1);
     List<NodeIdentity> demoted = listDemotedMembers(previous, change.log());
-    if (!demoted.isEmpty()) {
+    if (!demoted.isEmpty() && !getTimers(logId).isBalancing(change)) {
       demotions.add(new Demotion(getTimers(logId).getBudget(), demoted, nowMs));
     }
     if (change.cause() != null && change.cause().kind() == Reconfiguration.Kind.PLANNED) {
@@ -98,6 +99,13 @@ public final class ClusterObserver {
             learner -> hasStalled(viewChain(logId, nowMs), learner),
             nodeId -> healthIndex.getHealth(nodeId, false).starved(),
             nowMs);
+  }
+
+  /** Exempts the epoch of {@code step}, if it starts one, from its log's backoff. */
+  public void recordBalancingStep(Change.PutLog step) {
+    if (step.cause() != null) {
+      getTimers(step.log().chain().logId()).recordBalancingEpoch(step.log().chain().epoch());
+    }
   }
 
   /** A standby that is released or suspended while it keeps up has not. */
@@ -142,16 +150,19 @@ public final class ClusterObserver {
   public void handleTick(long nowMs, IntConsumer affectedLogs) {
     healthIndex =
         new NodeHealthIndex(
-            registry.getSessions().stream()
-                .filter(
-                    session ->
-                        !session.isDisconnected()
-                            && session.measureTimeSinceLastPollMs(nowMs) < Timeouts.LIVE_MS)
-                .map(NodeSession::getPoll)
-                .toList());
+            listPolls(Timeouts.LIVE_MS, nowMs), listPolls(Timeouts.MEMBER_POLL_TIMEOUT_MS, nowMs));
     detectSilence(nowMs, affectedLogs);
     demotions.removeIf(demotion -> settleDemotion(demotion, nowMs));
     siteOutages.updateSites(nowMs);
+  }
+
+  private List<Poll> listPolls(long maxAgeMs, long nowMs) {
+    return registry.getSessions().stream()
+        .filter(
+            session ->
+                !session.isDisconnected() && session.measureTimeSinceLastPollMs(nowMs) < maxAgeMs)
+        .map(NodeSession::getPoll)
+        .toList();
   }
 
   /** Updates the log's load from its present reports. */

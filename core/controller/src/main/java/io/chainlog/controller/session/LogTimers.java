@@ -26,6 +26,7 @@ final class LogTimers {
   private final ReconfigurationBudget budget = new ReconfigurationBudget();
   private LogRecord log;
   private long epochStartMs;
+  private long balancingEpoch;
   private long fullLengthTimeMs;
   private OptionalLong headChangeMs = OptionalLong.empty();
 
@@ -101,15 +102,30 @@ final class LogTimers {
     return nowMs - listingTimesMs.getOrDefault(nodeId, nowMs);
   }
 
-  /** It caused a fence, or it left during its copy or while starved, without having failed. */
+  /** It caused a fence, or it left while starved, or during its copy without having failed. */
   private static boolean isToBeAvoided(
       ChainMember member, Change.Cause cause, Predicate<String> isStarved) {
     return switch (cause.kind()) {
       case FENCE -> cause.failedNodes().contains(member.identity().nodeId());
       case JOIN, PLANNED ->
           member.state() == ChainMember.State.SYNCING || isStarved.test(member.identity().nodeId());
-      case FAILURE, RECOVERY -> false;
+      case FAILURE -> isStarved.test(member.identity().nodeId());
+      case RECOVERY -> false;
     };
+  }
+
+  void recordBalancingEpoch(long epoch) {
+    balancingEpoch = epoch;
+  }
+
+  /** Returns whether {@code change} was made for balance, and so says nothing about a fault. */
+  boolean isBalancing(Change.PutLog change) {
+    Change.Cause cause = change.cause();
+    return cause != null
+        && cause.failedNodes().isEmpty()
+        && (change.log().chain().epoch() == balancingEpoch
+            || (log.move() != null
+                && !change.log().getMemberIds().contains(log.move().sourceNode())));
   }
 
   ReconfigurationBudget getBudget() {
@@ -128,10 +144,14 @@ final class LogTimers {
     return nowMs - learnerStartTimesMs.getOrDefault(identity, nowMs);
   }
 
-  /** An outage of the node since the stall explains it, so the node's return ends its avoidance. */
+  /**
+   * An outage of the node since the stall explains it, so the node's return ends its avoidance. The
+   * late polls of a starved node are no outage.
+   */
   boolean isAvoided(NodeView node, long nowMs) {
     long remainingMs = avoidanceEndTimesMs.getOrDefault(node.getIdentity(), nowMs) - nowMs;
-    return remainingMs > 0 && node.uptimeMs() >= Timeouts.AVOIDANCE_MS - remainingMs;
+    return remainingMs > 0
+        && (node.health().starved() || node.uptimeMs() >= Timeouts.AVOIDANCE_MS - remainingMs);
   }
 
   long measureHeadAgeMs(long nowMs) {

@@ -1,5 +1,7 @@
 package io.chainlog.controller.session;
 
+import static io.chainlog.cluster.NodeUtilization.MIN_STARVED_PERCENT;
+
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.controller.planning.NodeHealth;
@@ -15,9 +17,6 @@ final class NodeHealthIndex {
   /** One reporter cannot tell a faulty peer from a faulty link. */
   private static final int MIN_REPORTER_COUNT = 2;
 
-  /** Healthy virtual machines lose up to a third of their time for minutes. */
-  private static final int MIN_STARVED_PERCENT = 40;
-
   /** If a quarter of the nodes lose more, any node may be starved in the next seconds. */
   private static final int MAX_RARE_STEAL_PERCENT = 10;
 
@@ -29,7 +28,8 @@ final class NodeHealthIndex {
   private final Map<String, NodeHealth.Steal> stealsById;
   private final Set<String> headBackoffNodeIds;
 
-  NodeHealthIndex(List<Poll> polls) {
+  /** {@code connectedPolls} also has the overdue ones, because a starved node polls late. */
+  NodeHealthIndex(List<Poll> polls, List<Poll> connectedPolls) {
     reports =
         polls.stream()
             .flatMap(
@@ -48,7 +48,7 @@ final class NodeHealthIndex {
             found ->
                 found.slowness() == Suspicion.Slowness.LASTING
                     || found.slowness() == Suspicion.Slowness.EARLIER);
-    stealsById = classifySteals(polls);
+    stealsById = classifySteals(connectedPolls);
     headBackoffNodeIds = countReports(report -> report.suspicion().headBackoffActive()).keySet();
   }
 

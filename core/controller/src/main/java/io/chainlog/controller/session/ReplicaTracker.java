@@ -63,7 +63,7 @@ final class ReplicaTracker {
     return next.stallMs() >= Timeouts.COMMIT_STALL_MS
         || next.headFaultReport() != previous.headFaultReport()
         || next.headFaultReport() == ChainActivity.HeadFaultReport.UNREACHABLE
-        || (next.needsDecision() && Starvation.hasLateCommits(report));
+        || ((next.needsDecision() || next.waitMs() > 0) && Starvation.hasLateCommits(report));
   }
 
   ReplicaReport getReport() {

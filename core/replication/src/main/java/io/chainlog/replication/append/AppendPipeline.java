@@ -54,6 +54,9 @@ public final class AppendPipeline {
   private boolean outOfSpace;
   private long sealNanos;
 
+  /** When {@code waiting} last got its first append, or passed one on. */
+  private long queueAdvanceNanos;
+
   /** The appends that have joined {@code waiting} since the last flush. */
   private int arrivalCount;
 
@@ -165,6 +168,7 @@ public final class AppendPipeline {
       held.arrivalNanos = nowNanos;
       clientQueues.dispatchAppend(held);
     } else {
+      queueAdvanceNanos = waiting.isEmpty() ? nowNanos : queueAdvanceNanos;
       waiting.addAppend(held, nowNanos);
       arrivalCount++;
     }
@@ -247,6 +251,7 @@ public final class AppendPipeline {
       if (held == null) {
         break;
       }
+      queueAdvanceNanos = timer.readArrivalNanos();
       clientQueues.dispatchAppend(held);
     }
     sequencer.getBulkWindow().scheduleBurstEnd(services.scheduler(), services.flushRequester());
@@ -289,6 +294,14 @@ public final class AppendPipeline {
   /** Counts the retries that were answered from a lookup after waiting for at least one tick. */
   public int getSlowRetryCount() {
     return slowRetryCount;
+  }
+
+  /** Returns how long an append waits in this head, from its decoding to its commit. */
+  public long measureWaitNanos() {
+    long nowNanos = services.scheduler().getMonotonicNanos();
+    return services.health().getClientQueues().measureDelayNanos(nowNanos)
+        + Math.max(
+            timer.measureOldestWaitNanos(), waiting.isEmpty() ? 0 : nowNanos - queueAdvanceNanos);
   }
 
   public boolean hasOpenBatch() {

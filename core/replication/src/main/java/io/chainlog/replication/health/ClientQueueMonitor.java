@@ -49,7 +49,12 @@ public final class ClientQueueMonitor {
   }
 
   boolean hasBacklog(long nowNanos) {
-    return Math.max(lastDelayNanos, isProbing ? nowNanos - probeStartNanos : 0) >= BACKLOG_NANOS;
+    return measureDelayNanos(nowNanos) >= BACKLOG_NANOS;
+  }
+
+  /** Returns the wait of the last probe, or that of the present one if it is longer. */
+  public long measureDelayNanos(long nowNanos) {
+    return Math.max(lastDelayNanos, isProbing ? nowNanos - probeStartNanos : 0);
   }
 
   private void finishProbe() {

@@ -55,6 +55,11 @@ public final class AppendTimer {
     groups.getLast().endOffset = endOffset;
   }
 
+  /** Returns the time since the arrival of the first unacknowledged append, or 0. */
+  public long measureOldestWaitNanos() {
+    return groups.isEmpty() ? 0 : clockNanos.getAsLong() - groups.getFirst().arrivalNanos;
+  }
+
   /** Records a flush, after which all entries below {@code commitOffset} are acknowledged. */
   public void recordFlush(long commitOffset) {
     hasArrivalTime = false;

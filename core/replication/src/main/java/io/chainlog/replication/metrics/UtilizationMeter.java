@@ -6,13 +6,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns cumulative processor times into exponential averages. */
 public final class UtilizationMeter {
-  public static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  public static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** A burst of one second, such as a checkpoint or a compilation, must not look saturated. */
   private static final long AVERAGING_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** With less demand, the share of stolen time is mostly rounding. */
-  private static final double MIN_DEMANDED_CORES = 0.5;
+  /** The kernel counts in ticks of 10 ms, so a share of less demanded time is mostly rounding. */
+  private static final long MIN_DEMANDED_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /**
    * Totals since any fixed instant.
@@ -25,6 +25,7 @@ public final class UtilizationMeter {
 
   private final int coreCount;
   private @Nullable Sample previous;
+  private @Nullable Sample beforePrevious;
   private double usedCores;
   private double idleCores;
   private double coreThreadCores;
@@ -48,17 +49,25 @@ public final class UtilizationMeter {
               coreCount - used);
       double coreThread =
           (double) (sample.coreThreadNanos() - previous.coreThreadNanos()) / elapsedNanos;
-      double steal = (double) (sample.stealNanos() - previous.stealNanos()) / elapsedNanos;
+      // A node with little work needs two intervals to demand enough time.
       double share =
-          Math.clamp(
-              steal / Math.max(MIN_DEMANDED_CORES, Math.max(steal + used, coreCount - idle)), 0, 1);
+          Math.max(
+              measureStealShare(previous, sample),
+              beforePrevious == null ? 0 : measureStealShare(beforePrevious, sample));
       // A host starts to steal suddenly, and its victim must be known before its backlog grows.
       stealShare = Math.max(share, stealShare + weight * (share - stealShare));
       usedCores += weight * (used - usedCores);
-      idleCores += weight * (Math.max(0, idle) - idleCores);
-      coreThreadCores +=
-          weight * (Math.min(1, coreThread / Math.max(0.01, 1 - share)) - coreThreadCores);
+      double nextIdleCores = Math.max(0, idle);
+      double nextCoreThreadCores = Math.min(1, coreThread / Math.max(0.01, 1 - share));
+      idleCores += weight * (nextIdleCores - idleCores);
+      coreThreadCores += weight * (nextCoreThreadCores - coreThreadCores);
+      // So must the saturation that tells a victim from a node that still has headroom.
+      if (100 * share >= NodeUtilization.MIN_STARVED_PERCENT) {
+        idleCores = Math.min(idleCores, nextIdleCores);
+        coreThreadCores = Math.max(coreThreadCores, nextCoreThreadCores);
+      }
     }
+    beforePrevious = previous;
     previous = sample;
     return new NodeUtilization(
         coreCount,
@@ -66,5 +75,16 @@ public final class UtilizationMeter {
         (int) (1000 * idleCores),
         (int) (100 * coreThreadCores),
         (int) (100 * stealShare));
+  }
+
+  private double measureStealShare(Sample first, Sample last) {
+    long elapsedNanos = last.timeNanos() - first.timeNanos();
+    long stealNanos = last.stealNanos() - first.stealNanos();
+    long demandedNanos =
+        Math.max(
+            stealNanos + last.processNanos() - first.processNanos(),
+            coreCount * elapsedNanos - (last.idleNanos() - first.idleNanos()));
+    return Math.clamp(
+        (double) stealNanos / (double) Math.max(MIN_DEMANDED_NANOS, demandedNanos), 0, 1);
   }
 }

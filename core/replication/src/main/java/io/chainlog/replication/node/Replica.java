@@ -433,9 +433,16 @@ final class Replica {
       return ChainActivity.IDLE;
     }
     boolean isSynced = !log.getDurablePosition().isBefore(log.getEndPosition());
-    return monitor.createActivity(
-        member.isHead() ? member.getUnexplainedStallNanos() : 0,
-        isSynced ? 0 : node.getStore().getSyncDelayNanos());
+    ChainActivity activity =
+        monitor.createActivity(
+            member.isHead() ? member.getUnexplainedStallNanos() : 0,
+            isSynced ? 0 : node.getStore().getSyncDelayNanos());
+    return appends == null
+            || !activity.busy()
+            || node.getTable().getClusterVersion() < ClusterVersion.RELEASE_1_3
+        ? activity
+        : activity.withWaitMs(
+            Math.clamp(appends.measureWaitNanos() / 1_000_000, 0, Integer.MAX_VALUE));
   }
 
   /** Returns the registered processes of the other members and learners. */

@@ -41,6 +41,25 @@ class UtilizationMeterTest {
     }
   }
 
+  @Test
+  void reportsTheSaturationOfAStarvedNodeAfterOneInterval() {
+    var meter = new UtilizationMeter(4);
+    long intervalNanos = SECOND_NANOS / 4;
+    var _ = meter.recordSample(new UtilizationMeter.Sample(0, 0, 0, 0, 0));
+
+    NodeUtilization utilization =
+        meter.recordSample(
+            new UtilizationMeter.Sample(
+                intervalNanos,
+                intervalNanos / 5,
+                3 * intervalNanos,
+                intervalNanos * 4 / 5,
+                intervalNanos / 5));
+
+    assertThat(utilization.stealPercent()).isEqualTo(80);
+    assertThat(utilization.coreThreadPercent()).isGreaterThanOrEqualTo(99);
+  }
+
   private static NodeUtilization measureFourCores(
       int durationSeconds, int usedCores, int idleCores) {
     var meter = new UtilizationMeter(4);

@@ -10,6 +10,9 @@ package io.chainlog.simulator.cluster;
  * @param taskNanos of one request, timer or message on the core thread
  * @param entryNanos of one entry on each member, besides the message that carries it
  * @param admissionNanos of one entry on the head, in addition
+ * @param catchUpEntryNanos instead of {@code entryNanos}, for an entry that committed long ago.
+ *     Only limits in bytes bound those, so they must keep their real cost where the others are
+ *     scaled.
  */
 public record CostModel(
     int coreCount,
@@ -18,15 +21,23 @@ public record CostModel(
     long writeNanos,
     long taskNanos,
     long entryNanos,
-    long admissionNanos) {
+    long admissionNanos,
+    long catchUpEntryNanos) {
   /** Fitted to the profile of 1 KB appends in journal/simulated-costs.md. */
   public static CostModel createMeasuredCosts(int coreCount) {
-    return new CostModel(coreCount, 360_000, 20_000, 20_000, 2_000, 6_000, 0);
+    return new CostModel(coreCount, 360_000, 20_000, 20_000, 2_000, 6_000, 0, 6_000);
   }
 
   CostModel withCoreCount(int count) {
     return new CostModel(
-        count, handshakeNanos, readNanos, writeNanos, taskNanos, entryNanos, admissionNanos);
+        count,
+        handshakeNanos,
+        readNanos,
+        writeNanos,
+        taskNanos,
+        entryNanos,
+        admissionNanos,
+        catchUpEntryNanos);
   }
 
   /** A slower machine saturates at a lower rate, which takes fewer events to simulate. */
@@ -38,6 +49,7 @@ public record CostModel(
         writeNanos * factor,
         taskNanos * factor,
         entryNanos * factor,
-        admissionNanos * factor);
+        admissionNanos * factor,
+        catchUpEntryNanos * factor);
   }
 }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 
 /**
  * A real node's core, client, handshake and echo threads, which pay the {@link CostModel} on shared
@@ -23,10 +24,15 @@ final class CostedThreads implements NodeThreads {
   /** The requests that the core takes before it turns to its sockets and timers again. */
   private static final int CHUNK_REQUEST_COUNT = 256;
 
+  /** Far above the cost of a real chunk, which scaled costs would otherwise multiply. */
+  private static final long MAX_CHUNK_NANOS = 20_000_000;
+
   /** The least time between two flushes of a busy core thread. */
   private static final long FLUSH_INTERVAL_NANOS = 400_000;
 
   private static final long COMPETING_TASK_NANOS = 1_000_000;
+
+  private static final long MAX_LIVE_LAG_ENTRY_COUNT = 100;
 
   private record Input(long costNanos, Runnable handler) {}
 
@@ -34,6 +40,7 @@ final class CostedThreads implements NodeThreads {
   private final SimulatedProcess runtime;
   private final CostModel costs;
   private final Runnable flushOutput;
+  private final IntToLongFunction getCommitOffset;
   private final Processor processor;
   private final Processor.SimulatedThread coreThread;
   private final Processor.SimulatedThread clientLoop;
@@ -48,7 +55,14 @@ final class CostedThreads implements NodeThreads {
   private boolean isFlushDue;
   private long nextFlushNanos;
 
-  CostedThreads(EventLoop loop, SimulatedProcess runtime, CostModel costs, Runnable flushOutput) {
+  /** {@code getCommitOffset} takes a log id. */
+  CostedThreads(
+      EventLoop loop,
+      SimulatedProcess runtime,
+      CostModel costs,
+      IntToLongFunction getCommitOffset,
+      Runnable flushOutput) {
+    this.getCommitOffset = getCommitOffset;
     this.loop = loop;
     this.runtime = runtime;
     this.costs = costs;
@@ -75,11 +89,17 @@ final class CostedThreads implements NodeThreads {
 
   @Override
   public void receivePeerMessage(PeerMessage message, Runnable handler) {
-    long entryCount =
-        message instanceof PeerMessage.Replicate replicate && !replicate.batch().isGap()
-            ? replicate.batch().getEntryCount()
-            : 0;
-    runOnCore(costs.taskNanos() + entryCount * costs.entryNanos(), handler);
+    long costNanos = costs.taskNanos();
+    if (message instanceof PeerMessage.Replicate replicate && !replicate.batch().isGap()) {
+      long lagEntryCount =
+          getCommitOffset.applyAsLong(replicate.logId()) - replicate.batch().getEndOffset();
+      costNanos +=
+          replicate.batch().getEntryCount()
+              * (lagEntryCount > MAX_LIVE_LAG_ENTRY_COUNT
+                  ? costs.catchUpEntryNanos()
+                  : costs.entryNanos());
+    }
+    runOnCore(costNanos, handler);
   }
 
   @Override
@@ -185,8 +205,12 @@ final class CostedThreads implements NodeThreads {
       return;
     }
     isChunkQueued = true;
-    for (int count = 0; count < CHUNK_REQUEST_COUNT && !decodedRequests.isEmpty(); count++) {
+    long chunkNanos = 0;
+    for (int count = 0;
+        count < CHUNK_REQUEST_COUNT && chunkNanos < MAX_CHUNK_NANOS && !decodedRequests.isEmpty();
+        count++) {
       Input input = decodedRequests.remove();
+      chunkNanos += input.costNanos();
       runOnCore(input.costNanos(), input.handler());
     }
     coreThread.submitTask(

@@ -104,6 +104,7 @@ public final class NodeProcess implements ObservedNode, NodeEnvironment {
                 cluster.getLoop(),
                 runtime,
                 costs.withCoreCount(cluster.getCoreCount(name)),
+                logId -> cluster.getChecker().getLog(logId).getCommitOffset(),
                 this::flushOutput);
     core =
         new NodeCore(

@@ -32,7 +32,7 @@ abstract class StolenTimeScenario extends GatewayScenario {
     cluster =
         new SimulatedCluster(
             loop, new ClusterShape(nodeCount, 3, logCount, 3, 2, 1_000_000, 2_000_000));
-    cluster.setCostModel(new CostModel(2, 360_000, 10_000, 10_000, 2_000, 150_000, 300_000));
+    cluster.setCostModel(new CostModel(2, 360_000, 10_000, 10_000, 2_000, 150_000, 300_000, 6_000));
     cluster.setStorageOptions(
         new StorageOptions(4 << 20, 2_000, 16 << 20, 350_000, 16 << 20, 1 << 20, 512 << 10));
     startCluster();

@@ -14,4 +14,31 @@ class StolenTimeScenarioTest extends StolenTimeScenario {
     assertThat(removalCount).isZero();
     assertThat(nodeA.getProcess().getUtilization().stealPercent()).isBetween(5, 39);
   }
+
+  @RepeatedTest(2)
+  void boundsTheWaitBehindTheStarvedHeadOfTheBusiestLog() {
+    startLoadedCluster(12, 8, 4_000);
+
+    hosts.setStealPercent(getMembers().getFirst(), 80);
+
+    assertThat(runLoad(7_000)).isLessThan(1_000);
+  }
+
+  @RepeatedTest(1)
+  void boundsTheWaitBehindAStarvedNodeWithManyLogs() {
+    startLoadedCluster(9, 36, 4_500);
+
+    hosts.setStealPercent(getMembers().getFirst(), 80);
+
+    assertThat(runLoad(7_000)).isLessThan(1_000);
+  }
+
+  @RepeatedTest(1)
+  void removesNoMemberInAUniformOverload() {
+    startLoadedCluster(12, 8, 4_000);
+
+    assertThat(fleet.runLoad(14_000, 3_000).maxWaitMs()).isGreaterThan(1_000);
+
+    assertThat(removalCount + handoverCount).isZero();
+  }
 }
