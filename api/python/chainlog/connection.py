@@ -1,11 +1,20 @@
 import json
 import logging
 import random
-from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+import socket
+from http.client import (
+    HTTP_PORT,
+    HTTPS_PORT,
+    HTTPConnection,
+    HTTPException,
+    HTTPResponse,
+    HTTPSConnection,
+)
 from typing import Any
 from urllib.parse import quote, urlencode
 
 from .cluster import Cluster
+from .dialer import connect_to_any
 
 CONNECT_TIMEOUT_S = 5
 MAX_BACKOFF_S = 5
@@ -24,30 +33,47 @@ class Connection:
         self._url_index = random.randrange(len(cluster.urls))
         self._http: HTTPConnection | None = None
         self._failure_count = 0
+        # The URLs that the last request passed, because they did not accept a connection in time.
+        self.skipped_url_count = 0
 
     def send_request(
         self, path: str, parameters: dict[str, Any], timeout_s: float, body: bytes | None = None
     ) -> HTTPResponse:
         """timeout_s limits the upload and each read, but not the whole response."""
-        url = self._cluster.urls[self._url_index]
+        self.skipped_url_count = 0
         if self._http is None or self._http.sock is None:
-            self._http = (
-                HTTPSConnection(
-                    url.netloc,
-                    timeout=CONNECT_TIMEOUT_S,
-                    context=self._cluster.create_tls_context(),
-                )
-                if url.scheme == "https"
-                else HTTPConnection(url.netloc, timeout=CONNECT_TIMEOUT_S)
-            )
-            try:
-                self._http.connect()
-            except TimeoutError as error:
-                raise ConnectionError(f"no connection in {CONNECT_TIMEOUT_S} s") from error
+            self._http = self._open_connection()
+        url = self._cluster.urls[self._url_index]
         self._http.sock.settimeout(timeout_s)
         target = f"{url.path.rstrip('/')}{self._topic_path}{path}?{urlencode(parameters)}"
         self._http.request("POST" if body else "GET", target, body, self._cluster.create_headers())
         return self._http.getresponse()
+
+    def _open_connection(self) -> HTTPConnection:
+        addresses = [
+            (url.hostname or "", url.port or (HTTPS_PORT if url.scheme == "https" else HTTP_PORT))
+            for url in self._cluster.urls
+        ]
+        index, sock = connect_to_any(addresses, self._url_index, CONNECT_TIMEOUT_S)
+        self.skipped_url_count = (index - self._url_index) % len(addresses)
+        self._url_index = index
+        url = self._cluster.urls[self._url_index]
+        try:
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            sock.settimeout(CONNECT_TIMEOUT_S)
+            if url.scheme == "https":
+                context = self._cluster.create_tls_context()
+                http: HTTPConnection = HTTPSConnection(url.netloc, context=context)
+                http.sock = context.wrap_socket(sock, server_hostname=url.hostname)
+            else:
+                http = HTTPConnection(url.netloc)
+                http.sock = sock
+        except TimeoutError as error:
+            raise ConnectionError(f"no TLS handshake in {CONNECT_TIMEOUT_S} s") from error
+        except OSError:
+            sock.close()
+            raise
+        return http
 
     def record_success(self) -> None:
         self._failure_count = 0

@@ -71,6 +71,7 @@ def follow_log(
                     rejections.clear()
                 else:
                     is_rejected = is_unauthenticated or isinstance(error, SSLCertVerificationError)
+                    rejections.extend([None] * connection.skipped_url_count)
                     rejections.append(error if is_rejected else None)
                     raise_if_most_reject(rejections)
                 time.sleep(connection.record_failure(error))
