@@ -103,7 +103,8 @@ class LoadBalanceTest extends LoadFixture {
     cluster.runFor(15_000);
     ModelNode paused = cluster.getMember(0);
     paused.paused = true;
-    cluster.runFor(5000);
+    // The copies start after 10 s.
+    cluster.runFor(13_500);
     paused.paused = false;
     cluster.runFor(60_000);
     int changeCount = cluster.getChanges().size();

@@ -111,7 +111,8 @@ class OperationsTest {
     var cluster = ModelCluster.startCluster(4, 16, 1L << 30);
     ModelNode paused = cluster.getMember(2);
     paused.paused = true;
-    cluster.runFor(5000);
+    // The copies start after 10 s.
+    cluster.runFor(13_500);
     paused.paused = false;
     cluster.runFor(25_000);
     cluster.addNode();

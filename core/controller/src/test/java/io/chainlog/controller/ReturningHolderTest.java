@@ -2,10 +2,12 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.Suspicion.Slowness;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.LogStatus;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +30,7 @@ class ReturningHolderTest extends LoadFixture {
       String label = "domain" + index % 3;
       node.rack = labels == Labels.RACKS ? label : "";
       node.hostLabel = labels == Labels.HOSTS ? label : "";
+      node.copyBytesPerSecond = Math.max(node.copyBytesPerSecond, logBytes);
       node.site = labels == Labels.SITES ? label : "";
     }
     cluster.runFor(300);
@@ -128,6 +131,49 @@ class ReturningHolderTest extends LoadFixture {
     }
     assertThat(cluster.copiedBytes).isZero();
     assertThat(cluster.getStatus().logs()).allMatch(log -> listStandbyIds(log).size() == 1);
+  }
+
+  /** Each fault begins before the previous node has been readmitted, or soon after. */
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, 100000000",
+    "NONE, 2000000000000",
+    "RACKS, 100000000",
+    "RACKS, 2000000000000",
+    "SITES, 100000000",
+    "SITES, 2000000000000"
+  })
+  void copiesNothingAfterFaultsOfMembersAndStandbyInTurn(Labels labels, long logBytes) {
+    startLog(labels, logBytes);
+    List<ModelNode> holders =
+        cluster.nodes.stream().filter(node -> !node.replicas.isEmpty()).toList();
+    var random = new SplittableRandom(labels.ordinal());
+    for (int count = 0; count < 40; count++) {
+      ModelNode node = holders.get(random.nextInt(holders.size()));
+      switch (random.nextInt(3)) {
+        case 0 -> node.paused = true;
+        case 1 -> node.diskStalled = true;
+        default -> node.slowness = Slowness.LASTING;
+      }
+      cluster.runFor(random.nextInt(200, 8000));
+      node.paused = false;
+      node.diskStalled = false;
+      node.slowness = Slowness.NONE;
+      cluster.runFor(random.nextBoolean() ? 20 : 12_000);
+    }
+    assertRestoredWithoutCopy(labels);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void copiesNothingWhileStandbyAndMemberAreSlowForAMinute(Labels labels) {
+    startLog(labels, LOG_BYTES);
+    List<ModelNode> nodes =
+        List.of(cluster.getNode(listStandbyIds(cluster.getLog()).getFirst()), selectFollower());
+    nodes.forEach(node -> node.slowness = Slowness.LASTING);
+    cluster.runFor(60_000);
+    nodes.forEach(node -> node.slowness = Slowness.NONE);
+    assertRestoredWithoutCopy(labels);
   }
 
   @Test

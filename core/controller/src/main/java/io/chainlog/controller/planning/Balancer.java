@@ -99,7 +99,7 @@ public final class Balancer {
       if (view.isMember(holder)
           || holder.report() == null
           || !holder.node().isSteady()
-          || !view.isShortCopy(holder)) {
+          || !HolderWait.holdsMostOfLog(view, holder)) {
         continue;
       }
       boolean isCheap =
@@ -177,7 +177,7 @@ public final class Balancer {
         && (view.getLogBytes() > ChainView.MIN_SAVED_BYTES
             || node.isInMaintenance()
             || node.timeSinceLastPollMs() < timeoutMs)
-        && (node.poll() == null || view.isShortCopy(holder))
+        && (node.poll() == null || HolderWait.holdsMostOfLog(view, holder))
         && !isUnfitForTooLong(view, holder, source, placement);
   }
 
@@ -205,7 +205,7 @@ public final class Balancer {
             || !placement.getSpace().fitsCopy(view, holder)
             || !placement.getSpace().fitsGrowth(view, holder)
             || !isDedicatedOrLeavesHeadroom(view, holder, source, placement))
-        && (view.getLogBytes() <= ChainView.SHORT_COPY_BYTES
+        && (view.getLogBytes() <= ChainView.MIN_SAVED_BYTES
             || Math.min(view.epochAgeMs(), holder.node().uptimeMs())
                 >= Timeouts.MAX_HOLDER_WAIT_MS);
   }

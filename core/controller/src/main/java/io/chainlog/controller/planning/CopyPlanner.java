@@ -1,9 +1,12 @@
 package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.Suspicion;
+import io.chainlog.cluster.Suspicion.Slowness;
 import io.chainlog.controller.state.CopyTarget;
 import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
+import io.chainlog.controller.state.ReplicaMove;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -172,13 +175,20 @@ final class CopyPlanner {
   }
 
   private Stream<ReplicaView> listAwaitedHolders(ReplicaView replica, long waitedMs) {
+    ReplicaMove move = view.log().move();
+    if (move != null && move.targetNode().equals(replica.getId())) {
+      return Stream.empty();
+    }
     // A new leader lacks polls at first, which must not end a wait.
-    if (view.countLiveCopies() < 2
+    if (view.countLiveCopies() + countWorkingHolders() < 2
         && view.getRegisteredMembers().stream().allMatch(member -> member.node().poll() != null)) {
       return Stream.empty();
     }
     return view.replicas().values().stream()
-        .filter(holder -> !view.isMember(holder) && !holder.isDiverged() && !holder.isCopyStalled())
+        // A slow member leaves as soon as its replacement has joined.
+        .filter(
+            holder -> !view.isMember(holder) || ChainHealth.isSlow(view, holder, Slowness.PRESENT))
+        .filter(holder -> !holder.isDiverged() && !holder.isCopyStalled())
         .filter(
             holder ->
                 !holder.node().isLost()
@@ -187,8 +197,27 @@ final class CopyPlanner {
         .filter(holder -> holder.node().poll() == null || view.hasLessToCopy(holder, replica))
         .filter(
             holder ->
-                Math.max(waitedMs, holder.durations().listingMs()) < computeWaitMs(holder)
+                (waitedMs < Timeouts.MAX_HOLDER_WAIT_MS
+                        && measureAbsenceMs(holder) < computeWaitMs(holder))
                     || (holder.isAwaitedWithSite() && !lacksSiteWithCopy()));
+  }
+
+  /** Counts the holders outside the chain that work and have most of the log. */
+  private long countWorkingHolders() {
+    return view.replicas().values().stream()
+        .filter(holder -> !view.isMember(holder) && holder.node().isLive() && holder.canReturn())
+        .filter(holder -> HolderWait.holdsMostOfLog(view, holder))
+        .filter(holder -> measureAbsenceMs(holder) < Timeouts.LIVE_MS)
+        .count();
+  }
+
+  /** Returns for how long it has not polled, or has not answered a member or synced its disk. */
+  private long measureAbsenceMs(ReplicaView holder) {
+    return view.getRegisteredMembers().stream()
+        .map(member -> member.node().findSuspicion(holder.getIdentity()))
+        .filter(suspicion -> suspicion != null && suspicion.isCurrent())
+        .mapToLong(Suspicion::delayMs)
+        .reduce(holder.node().timeSinceLastPollMs(), Math::max);
   }
 
   private boolean lacksSiteWithCopy() {
@@ -199,9 +228,11 @@ final class CopyPlanner {
   private long computeWaitMs(ReplicaView holder) {
     boolean isTarget = view.log().findCopyTarget(holder.getIdentity()) != null;
     long storedBytes = holder.node().poll() == null ? view.getLogBytes() : holder.getStoredBytes();
+    // A silent process is more often paused than lost.
+    long minWaitMs = holder.node().disconnected() ? Timeouts.SPARE_DELAY_MS : Timeouts.BALANCE_MS;
     return Math.clamp(
         storedBytes / AWAITED_BYTES_PER_MS,
-        isTarget ? Timeouts.TARGET_RESTART_MS : Timeouts.SPARE_DELAY_MS,
+        isTarget ? Timeouts.TARGET_RESTART_MS : minWaitMs,
         Timeouts.MAX_HOLDER_WAIT_MS);
   }
 

@@ -22,6 +22,15 @@ final class HolderWait {
             || node.timeSinceLastPollMs() < timeoutMs);
   }
 
+  /**
+   * Returns whether {@code holder} lacks at most half of the log, or a negligible amount. A spare
+   * that was displaced early in its copy is a holder too, but saves nothing.
+   */
+  static boolean holdsMostOfLog(ChainView view, ReplicaView holder) {
+    return view.estimateBytesToCopy(holder)
+        <= Math.max(view.getLogBytes() / 2, ChainView.MIN_SAVED_BYTES);
+  }
+
   /** Returns whether {@code holder} would share fewer sites, hosts or racks than some member. */
   static boolean lowersDomainCost(ChainView view, ReplicaView holder) {
     List<NodeView> members = view.getRegisteredMembers().stream().map(ReplicaView::node).toList();

@@ -97,10 +97,27 @@ public final class StandbyPlanner {
                     && (placement.getLoads().countReplicas(learner.getId()) == 1
                         || StandbyCapacity.isMeasured(learner.node())))
         .filter(learner -> !hasLongFailure(view, learner) && !view.lacksSpace(learner))
-        .filter(learner -> learner.hasAllEntries() || !hasLargeCopy(view))
-        .sorted(Comparator.comparing(learner -> !learner.hasAllEntries()))
+        .filter(
+            learner -> HolderWait.holdsMostOfLog(view, learner) || mayContinueCopy(view, learner))
+        .sorted(
+            Comparator.comparing((ReplicaView learner) -> !learner.hasAllEntries())
+                .thenComparing(learner -> !HolderWait.holdsMostOfLog(view, learner)))
         .limit(1)
         .toList();
+  }
+
+  /** A spare that an earlier epoch's repair did not need gives way to a former member. */
+  private static boolean mayContinueCopy(ChainView view, ReplicaView learner) {
+    return !hasLargeCopy(view)
+        && (learner.durations().listingMs() <= view.epochAgeMs() || !awaitsFormerMember(view));
+  }
+
+  /** One that runs but has no headroom deletes its replica after a minute, which ends the wait. */
+  private static boolean awaitsFormerMember(ChainView view) {
+    return view.replicas().values().stream()
+        .filter(holder -> !view.getChain().learners().contains(holder.getIdentity()))
+        .filter(holder -> HolderWait.isAwaited(view, holder, REPLACEMENT_DELAY_MS))
+        .anyMatch(holder -> holder.report() == null || HolderWait.holdsMostOfLog(view, holder));
   }
 
   /** A second copy would halve the rate of a member's, and take a spare from the short logs. */
@@ -203,29 +220,20 @@ public final class StandbyPlanner {
             .filter(holder -> !view.getChain().learners().contains(holder.getIdentity()))
             // The source of a move has the least to copy, but the move was meant to relieve it.
             .sorted(
-                Comparator.<ReplicaView, Boolean>comparing(holder -> !view.isShortCopy(holder))
+                Comparator.<ReplicaView, Boolean>comparing(
+                        holder -> !HolderWait.holdsMostOfLog(view, holder))
                     .thenComparingDouble(holder -> loads.computeWorkPerCore(holder.node(), 0))
                     .thenComparingLong(view::estimateBytesToCopy))
             .toList();
+    boolean awaitsFormerMember = awaitsFormerMember(view);
     for (ReplicaView holder : formerMembers) {
-      if (holder.report() != null && isCandidate(view, holder, allowsIdleNode)) {
+      if (holder.report() != null
+          && (!awaitsFormerMember || HolderWait.holdsMostOfLog(view, holder))
+          && isCandidate(view, holder, allowsIdleNode)) {
         return holder;
       }
     }
-    boolean awaitsFormerMember =
-        formerMembers.stream()
-            .filter(holder -> HolderWait.isAwaited(view, holder, REPLACEMENT_DELAY_MS))
-            .map(ReplicaView::node)
-            .anyMatch(node -> !node.isUsable() || node.health().inBackoff());
-    // A restart keeps a node busy for a while. Without headroom by then, it deletes its replica.
-    boolean awaitsHeadroom =
-        formerMembers.stream()
-            .anyMatch(
-                holder ->
-                    holdsSeveralLogs(holder.node())
-                        && holder.node().isLive()
-                        && 2 * holder.getStoredBytes() > view.getLogBytes());
-    if (awaitsFormerMember || awaitsHeadroom || view.getAppendsPerSecond() == 0) {
+    if (awaitsFormerMember || view.getAppendsPerSecond() == 0) {
       return null;
     }
     List<NodeView> members = view.getRegisteredMembers().stream().map(ReplicaView::node).toList();
@@ -350,7 +358,11 @@ public final class StandbyPlanner {
   private static boolean hasLongFailure(ChainView view, ReplicaView replica) {
     ReplicaReport report = replica.report();
     boolean lacksMarker = report != null && report.durablePosition().epoch() < view.getEpoch();
-    long learningMs = Math.min(replica.durations().learnerMs(), view.epochAgeMs());
+    // One that was dropped for this must not be chosen again before its replica is deleted.
+    long learningMs =
+        replica.avoided() && !view.getChain().learners().contains(replica.getIdentity())
+            ? view.epochAgeMs()
+            : Math.min(replica.durations().learnerMs(), view.epochAgeMs());
     return (lacksMarker && learningMs >= Timeouts.DELETION_MS)
         || view.getRegisteredMembers().stream()
             .map(member -> member.node().findSuspicion(replica.getIdentity()))
