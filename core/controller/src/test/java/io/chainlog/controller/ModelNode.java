@@ -13,6 +13,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.PeerNoise;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
@@ -479,6 +480,7 @@ final class ModelNode implements PollConnection {
         site,
         supportedVersions,
         stoppedIncarnations,
-        utilization);
+        utilization,
+        PeerNoise.NONE);
   }
 }

@@ -52,7 +52,8 @@ public record Poll(
     String site,
     VersionRange supportedVersions,
     List<Long> stoppedIncarnations,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) NodeUtilization utilization) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) NodeUtilization utilization,
+    @SinceVersion(ClusterVersion.RELEASE_1_3) PeerNoise noise) {
   /** The part of {@code freeDiskBytes} that a node keeps for appends in flight and compaction. */
   public static final long RESERVED_DISK_BYTES = 1L << 30;
 
@@ -80,7 +81,8 @@ public record Poll(
         site,
         supportedVersions,
         stoppedIncarnations,
-        utilization);
+        utilization,
+        noise);
   }
 
   /** Returns whether {@code process} has ended, and the sender has all that it acknowledged. */

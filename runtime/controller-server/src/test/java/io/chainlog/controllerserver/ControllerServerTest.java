@@ -8,6 +8,7 @@ import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.NodeUtilization;
+import io.chainlog.cluster.PeerNoise;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.TableStamp;
@@ -164,7 +165,8 @@ class ControllerServerTest {
                   "",
                   VersionRange.THIS_RELEASE,
                   List.of(),
-                  NodeUtilization.UNKNOWN)));
+                  NodeUtilization.UNKNOWN,
+                  PeerNoise.NONE)));
       while (true) {
         var reply = (ControlMessage.PollResponse) client.receiveMessage();
         var accepted = (PollReply.Accepted) reply.reply();

@@ -8,6 +8,7 @@ import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.NodeUtilization;
+import io.chainlog.cluster.PeerNoise;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.TableStamp;
@@ -111,7 +112,8 @@ class CrashDetectionTest {
               "",
               VersionRange.THIS_RELEASE,
               List.of(),
-              NodeUtilization.UNKNOWN);
+              NodeUtilization.UNKNOWN,
+              PeerNoise.NONE);
       cluster.controller.getPolls().put("peer", poll);
       cluster.controller.publishChain(List.of("head", "peer"));
       while (sockets.size() < 3) {

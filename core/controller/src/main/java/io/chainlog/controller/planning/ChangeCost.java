@@ -1,14 +1,18 @@
 package io.chainlog.controller.planning;
 
 import io.chainlog.cluster.NodeDelay;
+import io.chainlog.cluster.PeerNoise;
+import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
  * What clients would wait for the replacement of one member. A delay that has lasted for some time
- * is expected to last about as long again, so a member stays until its delay reaches that cost. See
- * {@code journal/change-cost.md}.
+ * is expected to last about as long again, so a member stays until its delay reaches that cost. It
+ * also stays while its delay is likely to be noise. See {@code journal/change-cost.md} and {@code
+ * journal/learned-tolerance.md}.
  */
-record ChangeCost(long durationMs) {
+record ChangeCost(long durationMs, long silenceNoiseMs, long diskNoiseMs) {
   /**
    * The syncs and round trips in sequence that a change takes: the poll, the controllers' commit,
    * the new table, each member's handshake with its predecessor, the standby's lag and the marker.
@@ -18,39 +22,57 @@ record ChangeCost(long durationMs) {
   /** The rate at which the appends that queue up during those steps take as long again. */
   private static final long DOUBLING_APPENDS_PER_SECOND = 10_000;
 
+  /** A backlog inflates the estimate, and the whole wait for a frozen member adds to the change. */
+  private static final long MAX_COST_MS = 50;
+
   /** A change up to this cost is no worse than the noise of an idle machine. */
   private static final long NEGLIGIBLE_COST_MS = 12;
 
   /** A mean delay affects every append, so this fraction of the one-time cost outweighs it. */
   private static final int COST_PER_MEAN_DELAY = 3;
 
-  /** Uses the median of the other replicas, so that {@code leaving} cannot raise its own cost. */
+  /** Noise has a heavy tail, so its next delay may be several times as long as the last ones. */
+  private static final int NOISE_FACTOR = 4;
+
+  /** Uses medians of the other replicas, so that {@code leaving} cannot raise its own cost. */
   static ChangeCost estimateCost(ChainView view, ReplicaView leaving) {
-    long[] stepsMicros =
+    List<NodeView> others =
         Stream.concat(view.getRegisteredMembers().stream(), view.getRegisteredLearners().stream())
             .filter(replica -> !replica.isSameNode(leaving))
-            .map(replica -> replica.node().getDelay())
-            .filter(delay -> !delay.equals(NodeDelay.UNKNOWN))
-            .mapToLong(delay -> (long) delay.syncMicros() + delay.roundTripMicros())
-            .sorted()
-            .toArray();
-    long stepMicros = stepsMicros.length == 0 ? 0 : stepsMicros[(stepsMicros.length - 1) / 2];
+            .map(ReplicaView::node)
+            .filter(node -> !node.getDelay().equals(NodeDelay.UNKNOWN))
+            .toList();
+    long stepMicros =
+        computeMedian(
+            others,
+            node -> (long) node.getDelay().syncMicros() + node.getDelay().roundTripMicros());
     double backlogFactor = 1 + (double) view.getAppendsPerSecond() / DOUBLING_APPENDS_PER_SECOND;
-    return new ChangeCost((long) (STEP_COUNT * stepMicros * backlogFactor / 1000));
+    return new ChangeCost(
+        Math.min((long) (STEP_COUNT * stepMicros * backlogFactor / 1000), MAX_COST_MS),
+        computeMedian(others, node -> node.getNoise().silenceMs()),
+        computeMedian(others, node -> node.getNoise().diskStallMs()));
   }
 
-  /** The limit is low, because the whole wait for a frozen member adds to that for its change. */
   long getToleratedSilenceMs() {
-    return Math.min(durationMs, Timeouts.MAX_STOPPED_MS / 2);
+    return computeToleratedMs(durationMs, silenceNoiseMs);
   }
 
   /** A stalled disk resumes far more often than a silent node. */
   long getToleratedDiskStallMs() {
-    return 2 * getToleratedSilenceMs();
+    return computeToleratedMs(2 * durationMs, diskNoiseMs);
   }
 
   /** Returns the mean delay from which a slow member is worth a change. */
   long getToleratedMeanMs() {
-    return (getToleratedSilenceMs() - NEGLIGIBLE_COST_MS) / COST_PER_MEAN_DELAY;
+    return (durationMs - NEGLIGIBLE_COST_MS) / COST_PER_MEAN_DELAY;
+  }
+
+  private static long computeToleratedMs(long costMs, long noiseMs) {
+    return Math.min(costMs + NOISE_FACTOR * noiseMs, PeerNoise.MAX_TOLERATED_MS);
+  }
+
+  private static long computeMedian(List<NodeView> nodes, ToLongFunction<NodeView> getValue) {
+    long[] values = nodes.stream().mapToLong(getValue).sorted().toArray();
+    return values.length == 0 ? 0 : values[(values.length - 1) / 2];
   }
 }

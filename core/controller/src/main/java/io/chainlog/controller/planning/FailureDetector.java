@@ -133,15 +133,14 @@ public final class FailureDetector {
         && graph.assessEvidence(member).isAtLeast(getRequiredSeverity(graph, member));
   }
 
-  /** A backoff raises the tolerated delay above the cost of a change: to 62 ms, 250 ms or 1 s. */
+  /**
+   * A backoff raises the tolerated delay to 62 ms, 250 ms or 1 s, as far as a link may explain it.
+   */
   private long computeToleratedMs(SuspicionGraph graph, ReplicaView member) {
     ChangeCost cost = ChangeCost.estimateCost(view, member);
     long limitMs =
         graph.hasStopped(member)
-            ? Math.clamp(
-                new SlowLinks(view).estimateQueueingMs(),
-                Timeouts.MAX_STOPPED_MS,
-                Timeouts.MAX_TOLERATED_DELAY_MS)
+            ? Math.min(new SlowLinks(view).estimateQueueingMs(), Timeouts.MAX_TOLERATED_DELAY_MS)
             : Timeouts.MAX_TOLERATED_DELAY_MS;
     return Math.max(
         graph.hasOnlyDiskStall(member)
@@ -162,7 +161,7 @@ public final class FailureDetector {
       // A new head is slow while it absorbs the clients and the backlog of the previous one.
       return (view.headAgeMs() < Timeouts.NEW_HEAD_MS && !graph.isSilentSuspect(member))
               || (graph.hasOnlyDiskStall(member)
-                  && graph.getLongestDelayMs(member) < Timeouts.MAX_STOPPED_MS)
+                  && graph.getLongestDelayMs(member) < Timeouts.HEAD_DISK_STALL_MS)
               || others.stream().noneMatch(other -> ChainPlanner.canBecomeHead(view, other))
           ? Severity.FAILED
           : Severity.STALLED;

@@ -3,6 +3,7 @@ package io.chainlog.controller.planning;
 import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.NodeUtilization;
+import io.chainlog.cluster.PeerNoise;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.controller.state.NodeRecord;
@@ -98,6 +99,10 @@ public record NodeView(
 
   public NodeDelay getDelay() {
     return poll == null ? NodeDelay.UNKNOWN : poll.delay();
+  }
+
+  PeerNoise getNoise() {
+    return poll == null ? PeerNoise.NONE : poll.noise();
   }
 
   public NodeUtilization getUtilization() {

@@ -98,11 +98,11 @@ final class SuspicionGraph {
 
   /** Returns whether a closed connection implicates {@code member}. */
   boolean isDisconnected(ReplicaView member) {
-    return listEdges(member).anyMatch(edge -> edge.suspicion().reason() == Reason.DISCONNECTED);
+    return listEvidence(member).anyMatch(found -> found.reason() == Reason.DISCONNECTED);
   }
 
   long getLongestDelayMs(ReplicaView member) {
-    return listEdges(member).mapToInt(edge -> edge.suspicion().delayMs()).max().orElse(0);
+    return listEvidence(member).mapToInt(Suspicion::delayMs).max().orElse(0);
   }
 
   boolean isSuspected(ReplicaView member) {
@@ -157,6 +157,16 @@ final class SuspicionGraph {
         .map(Edge::suspicion)
         .sorted(Comparator.comparing(Suspicion::severity).reversed())
         .toList();
+  }
+
+  /** A member's own reports time it only if the fault may be its link to another member. */
+  private Stream<Suspicion> listEvidence(ReplicaView member) {
+    boolean hasStopped = hasStopped(member);
+    return listEdges(member)
+        .filter(
+            edge ->
+                edge.suspect().isSameNode(member) || (!hasStopped && view.isMember(edge.suspect())))
+        .map(Edge::suspicion);
   }
 
   private Stream<Edge> listEdges(ReplicaView replica) {

@@ -14,8 +14,8 @@ public final class Timeouts {
   /** The delay from which a link's end is removed, however long its log's backoff is. */
   public static final long MAX_TOLERATED_DELAY_MS = 1000;
 
-  /** The same for a member that has stopped, however much its replacement costs. */
-  public static final long MAX_STOPPED_MS = 100;
+  /** The shortest stall of its disk for which a head is replaced. */
+  public static final long HEAD_DISK_STALL_MS = 100;
 
   /** How long a short chain that can commit goes without a member that left it starved. */
   public static final long STARVED_MEMBER_DELAY_MS = 5000;

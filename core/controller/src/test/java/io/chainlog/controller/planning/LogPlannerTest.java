@@ -11,6 +11,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.OffsetRange;
+import io.chainlog.cluster.PeerNoise;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.ReplicaReport.Status;
@@ -229,6 +230,28 @@ class LogPlannerTest {
     assertThat(LearnerPlanner.planLearners(health, placement)).containsExactly(replicas.get("D"));
   }
 
+  @Test
+  void doesNotTimeAMemberByItsOwnReportOfALearner() {
+    var closedLink =
+        Suspicion.createSuspicion(
+            createIdentity("D"), Severity.FAILED, Suspicion.Reason.DISCONNECTED);
+    var replicas = new TreeMap<String, ReplicaView>();
+    replicas.put("A", createReplica("A", Condition.HEALTHY, Status.ACTIVE, suspectNode("B")));
+    replicas.put("B", createReplica("B", Condition.HEALTHY, Status.ACTIVE, List.of(closedLink)));
+    replicas.put("D", createReplica("D", Condition.HEALTHY, Status.READY_TO_JOIN, List.of()));
+    LogRecord log =
+        LogRecord.createLog("t", 0, 0, 1, List.of(createIdentity("A"), createIdentity("B")))
+            .editLog()
+            .setLearners(List.of(createIdentity("D")))
+            .buildLog();
+    var view = new ChainView(log, TOPIC, 1, 0, 0, 100, false, 0, 100, 0, replicas);
+
+    var graph = new SuspicionGraph(view, view.getRegisteredMembers());
+
+    assertThat(graph.isDisconnected(view.getReplica(createIdentity("B")))).isFalse();
+    assertThat(graph.getLongestDelayMs(view.getReplica(createIdentity("B")))).isZero();
+  }
+
   private static List<Suspicion> suspectNode(String nodeId) {
     return List.of(
         Suspicion.createSuspicion(
@@ -379,7 +402,8 @@ class LogPlannerTest {
             "",
             VersionRange.THIS_RELEASE,
             List.of(),
-            NodeUtilization.UNKNOWN);
+            NodeUtilization.UNKNOWN,
+            PeerNoise.NONE);
     var node =
         new NodeView(
             NodeRecord.createNode(descriptor).withDraining(condition == Condition.DRAINING),

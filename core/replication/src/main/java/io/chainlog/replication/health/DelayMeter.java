@@ -39,7 +39,11 @@ final class DelayMeter {
   }
 
   void handleTick(long nowNanos) {
-    if (nowNanos - windowStartNanos < WINDOW_NANOS) {
+    // Without a delay, the controller takes a change as free, so the first syncs end the window.
+    if (nowNanos - windowStartNanos < WINDOW_NANOS
+        && (!delay.equals(NodeDelay.UNKNOWN)
+            || syncs.getCount() == 0
+            || roundTripsByPeer.isEmpty())) {
       return;
     }
     // A slow node has a long round trip to every peer, and a healthy one only to the slow node.

@@ -1,5 +1,6 @@
 package io.chainlog.replication.health;
 
+import io.chainlog.cluster.PeerNoise;
 import io.chainlog.cluster.Suspicion.Severity;
 import java.util.concurrent.TimeUnit;
 
@@ -65,6 +66,18 @@ public final class FailureTimeouts {
   /** Returns the delay above which a peer with the round trip {@code baselineNanos} is slow. */
   long computeSlowThresholdNanos(long baselineNanos) {
     return SLOW_FACTOR * typicalNanos + Math.max(minimumNanos, baselineNanos) / 2;
+  }
+
+  /**
+   * Noise raises the timeout, and its multiple must not keep a frozen head beyond the tolerance.
+   */
+  Severity classifySilence(long delayNanos) {
+    Severity severity = classifyDelay(delayNanos);
+    return severity == Severity.LATE
+            && delayNanos >= timeoutNanos + STALLED_FACTOR * minimumNanos
+            && TimeUnit.NANOSECONDS.toMillis(delayNanos) >= PeerNoise.MAX_TOLERATED_MS
+        ? Severity.STALLED
+        : severity;
   }
 
   Severity classifyDelay(long delayNanos) {

@@ -20,6 +20,8 @@ final class MonitoredPeer {
   private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   private final PeerHistory history;
+  private final NoiseHistory silences;
+  private final NoiseHistory diskStalls;
   private PeerSession session;
   private @Nullable Suspicion suspicion;
   private int sharedLogCount;
@@ -35,10 +37,14 @@ final class MonitoredPeer {
       NodeIdentity identity,
       FailureTimeouts timeouts,
       PeerHistory history,
+      NoiseHistory silences,
+      NoiseHistory diskStalls,
       long nowNanos,
       long runningNanos) {
     this.timeouts = timeouts;
     this.history = history;
+    this.silences = silences;
+    this.diskStalls = diskStalls;
     session = new PeerSession(identity, runningNanos);
     releaseNanos = nowNanos;
   }
@@ -116,14 +122,24 @@ final class MonitoredPeer {
             || (suspicion != null && suspicion.recentSeverity() != Severity.NONE));
   }
 
+  /** Must precede each answer, so that the silence which it ends counts in full. */
+  void recordSilence(LocalDelays local) {
+    recordNoise(silences, measureSilenceNanos(local), local.getRunningNanos());
+  }
+
   /** Returns whether the suspicion has changed in a way that the controller acts on. */
   boolean updateSuspicion(LocalDelays local, boolean hasEchoes, long nowNanos) {
     long runningNanos = local.getRunningNanos();
-    long networkNanos = session.measureSilenceNanos(runningNanos) - local.getNetworkDiscountNanos();
+    long networkNanos = measureSilenceNanos(local);
     long diskNanos = session.getPendingSyncNanos() - local.getDiskDiscountNanos();
     long delayNanos = Math.max(0, Math.max(networkNanos, diskNanos));
-    Severity severity = timeouts.classifyDelay(delayNanos);
+    recordNoise(silences, networkNanos, runningNanos);
+    recordNoise(diskStalls, diskNanos, runningNanos);
     Reason reason = networkNanos >= diskNanos ? Reason.SILENT : Reason.DISK_STALLED;
+    Severity severity =
+        reason == Reason.SILENT
+            ? timeouts.classifySilence(delayNanos)
+            : timeouts.classifyDelay(delayNanos);
     boolean busy = isBusy(runningNanos);
     if (!isProbed(nowNanos)) {
       severity = Severity.NONE;
@@ -163,6 +179,19 @@ final class MonitoredPeer {
             history.isHeadBackoffActive(nowNanos),
             convertToMillis(history.getMeanDelayNanos()),
             session.getIncomingTransfer().getSlowBytesPerSecond(runningNanos)));
+  }
+
+  private long measureSilenceNanos(LocalDelays local) {
+    return session.measureSilenceNanos(local.getRunningNanos()) - local.getNetworkDiscountNanos();
+  }
+
+  /** An idle peer is probed too rarely to time its delays. */
+  private void recordNoise(NoiseHistory noise, long delayNanos, long runningNanos) {
+    if (isBusy(runningNanos) && !session.isDisconnected()) {
+      noise.recordDelay(session.getPeer().nodeId(), delayNanos, runningNanos);
+    } else {
+      noise.discardPendingDelay(session.getPeer().nodeId());
+    }
   }
 
   private boolean replaceSuspicion(Suspicion next) {

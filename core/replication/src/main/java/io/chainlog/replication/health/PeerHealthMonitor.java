@@ -3,6 +3,7 @@ package io.chainlog.replication.health;
 import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.PeerNoise;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.cluster.Suspicion.Severity;
 import io.chainlog.protocol.ReplaceableTimer;
@@ -64,6 +65,8 @@ public final class PeerHealthMonitor {
   private final DelayMeter delays;
   private final ClientQueueMonitor clientQueues;
   private final ReconnectStorm storm;
+  private final NoiseHistory silences;
+  private final NoiseHistory diskStalls;
   private final ReplaceableTimer timer;
 
   /** By node id. */
@@ -85,6 +88,8 @@ public final class PeerHealthMonitor {
     this.clientQueues =
         new ClientQueueMonitor(scheduler, environment::submitThroughClientThreads, delays);
     this.storm = new ReconnectStorm(startNanos);
+    this.silences = new NoiseHistory(minimumTimeoutNanos);
+    this.diskStalls = new NoiseHistory(minimumTimeoutNanos);
     this.timer = new ReplaceableTimer(scheduler, this::handleTick);
   }
 
@@ -112,6 +117,10 @@ public final class PeerHealthMonitor {
     return delays.getDelay();
   }
 
+  public PeerNoise computeNoise() {
+    return new PeerNoise(silences.computeNoiseMs(), diskStalls.computeNoiseMs());
+  }
+
   /** One more log is shared with the node whose registered process is {@code identity}. */
   public void addSharedLog(NodeIdentity identity) {
     long nowNanos = scheduler.getMonotonicNanos();
@@ -122,6 +131,8 @@ public final class PeerHealthMonitor {
               identity,
               timeouts,
               new PeerHistory(storm, nowNanos),
+              silences,
+              diskStalls,
               nowNanos,
               local.getRunningNanos());
       peers.put(identity.nodeId(), peer);
@@ -165,6 +176,9 @@ public final class PeerHealthMonitor {
       return;
     }
     long runningNanos = local.getRunningNanos();
+    if (message instanceof PeerMessage.Echo || message instanceof PeerMessage.ProbeReply) {
+      peer.recordSilence(local);
+    }
     if (message instanceof PeerMessage.Echo echo) {
       peer.getSession().recordEcho(echo, runningNanos);
       updateSuspicion(peer);
@@ -301,6 +315,8 @@ public final class PeerHealthMonitor {
     long nowNanos = scheduler.getMonotonicNanos();
     long runningNanos = local.getRunningNanos();
     delays.handleTick(nowNanos);
+    silences.handleTick(runningNanos);
+    diskStalls.handleTick(runningNanos);
     updateThresholds(nowNanos, runningNanos);
     if (busyPeerCount > 0) {
       clientQueues.probeIfDue(nowNanos);

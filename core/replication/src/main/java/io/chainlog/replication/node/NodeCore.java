@@ -7,6 +7,7 @@ import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.NodeUtilization;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.PeerNoise;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
@@ -398,7 +399,10 @@ public final class NodeCore {
         shutdownTracker.getStoppedIncarnations(),
         getTable().getClusterVersion() >= ClusterVersion.RELEASE_1_2
             ? environment.getUtilization()
-            : NodeUtilization.UNKNOWN);
+            : NodeUtilization.UNKNOWN,
+        getTable().getClusterVersion() >= ClusterVersion.RELEASE_1_3
+            ? components.getHealth().computeNoise()
+            : PeerNoise.NONE);
   }
 
   private void recordSync() {

@@ -9,6 +9,15 @@ class DelayMeterTest {
   private final DelayMeter meter = new DelayMeter(0);
 
   @Test
+  void reportsTheFirstSyncBeforeTheWindowEnds() {
+    meter.recordSync(1_000_000);
+    meter.recordRoundTrip("healthy", 300_000);
+    meter.handleTick(5_000_000);
+
+    assertThat(meter.getDelay()).isEqualTo(new NodeDelay(1000, 300, 0));
+  }
+
+  @Test
   void reportsMeansOfLastWindowAndIgnoresSlowPeer() {
     meter.recordSync(1_000_000);
     meter.recordSync(3_000_000);

@@ -9,6 +9,7 @@ import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.NodeUtilization;
+import io.chainlog.cluster.PeerNoise;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.ReplicaReport;
@@ -74,7 +75,8 @@ public final class SyntheticNode {
         "",
         VersionRange.THIS_RELEASE,
         List.of(),
-        new NodeUtilization(8, 800, 6400, 20, 0));
+        new NodeUtilization(8, 800, 6400, 20, 0),
+        PeerNoise.NONE);
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */

@@ -4,6 +4,7 @@ import io.chainlog.cluster.NodeDelay;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.NodeUtilization;
+import io.chainlog.cluster.PeerNoise;
 import io.chainlog.cluster.Poll;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.TableStamp;
@@ -129,7 +130,8 @@ final class ControlPlaneFaults {
             "",
             VersionRange.THIS_RELEASE,
             List.of(),
-            NodeUtilization.UNKNOWN);
+            NodeUtilization.UNKNOWN,
+            PeerNoise.NONE);
     cluster
         .getConsensus()
         .getLeader()

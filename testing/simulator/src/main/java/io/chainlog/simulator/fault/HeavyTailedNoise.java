@@ -17,22 +17,30 @@ import org.jspecify.annotations.Nullable;
  * never end an injected fault, so a test can combine both.
  */
 public final class HeavyTailedNoise {
-  /** A share of {@code (minDurationMs / d) ^ shape} of the delays lasts longer than d. */
-  private record Distribution(double meanIntervalMs, double minDurationMs, double shape) {}
+  /** A share of {@code (minDurationMs / d) ^ tailShape} of the delays lasts longer than d. */
+  private record Distribution(double meanIntervalMs, double minDurationMs) {}
 
-  private static final Distribution PROCESS_PREEMPTION = new Distribution(1_000, 4, 1.8);
+  private static final Distribution PROCESS_PREEMPTION = new Distribution(1_000, 4);
 
   /** The host has descheduled the one virtual processor that runs the core thread. */
-  private static final Distribution CORE_THREAD_PREEMPTION = new Distribution(1_000, 4, 1.8);
+  private static final Distribution CORE_THREAD_PREEMPTION = new Distribution(1_000, 4);
 
-  private static final Distribution DISK_STALL = new Distribution(4_000, 10, 1.8);
+  private static final Distribution DISK_STALL = new Distribution(4_000, 10);
+  private static final double DEFAULT_TAIL_SHAPE = 1.8;
   private static final double MAX_DURATION_MS = 2_000;
 
   private final SimulatedCluster cluster;
   private final EventLoop loop;
+  private final double tailShape;
   private boolean isStopped;
 
   public HeavyTailedNoise(SimulatedCluster cluster) {
+    this(cluster, DEFAULT_TAIL_SHAPE);
+  }
+
+  /** A lower {@code tailShape} makes long delays more frequent. */
+  public HeavyTailedNoise(SimulatedCluster cluster, double tailShape) {
+    this.tailShape = tailShape;
     this.cluster = cluster;
     loop = cluster.getLoop();
   }
@@ -103,8 +111,7 @@ public final class HeavyTailedNoise {
     double durationMs =
         Math.min(
             MAX_DURATION_MS,
-            distribution.minDurationMs()
-                / StrictMath.pow(1 - random.nextDouble(), 1 / distribution.shape()));
+            distribution.minDurationMs() / StrictMath.pow(1 - random.nextDouble(), 1 / tailShape));
     loop.schedule(
         (long) (intervalMs * 1e6),
         () -> {

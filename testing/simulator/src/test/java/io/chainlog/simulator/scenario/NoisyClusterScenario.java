@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * An eighth of the full size at a lower rate: 12 nodes in three sites, 8 logs and three gateways,
@@ -30,13 +31,18 @@ abstract class NoisyClusterScenario extends GatewayScenario {
 
   /** Starts the processes, the noise unless {@code noiseIntensity} is 0, and the devices. */
   void startNoisyCluster(double noiseIntensity) {
+    startNoisyCluster(noiseIntensity, HeavyTailedNoise::new);
+  }
+
+  void startNoisyCluster(
+      double noiseIntensity, Function<SimulatedCluster, HeavyTailedNoise> createNoise) {
     cluster = new SimulatedCluster(loop, new ClusterShape(12, 3, 8, 3, 2, 1_500_000, 3_000_000));
     cluster.setSites(List.of("east", "west", "north"));
     cluster.setStorageOptions(
         new StorageOptions(4 << 20, 2_000, 16 << 20, 350_000, 16 << 20, 1 << 20, 512 << 10));
     startCluster();
     startGateways(3);
-    noise = new HeavyTailedNoise(cluster);
+    noise = createNoise.apply(cluster);
     if (noiseIntensity > 0) {
       noise.startNoise(noiseIntensity);
     }

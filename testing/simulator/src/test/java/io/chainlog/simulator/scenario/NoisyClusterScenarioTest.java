@@ -3,25 +3,46 @@ package io.chainlog.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.fault.HeavyTailedNoise;
+import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
+/** Each test stops the noise before its faults, so that no random delay adds to theirs. */
 class NoisyClusterScenarioTest extends NoisyClusterScenario {
-  @RepeatedTest(3)
-  void replacesFaultyMembersUnderNoise() {
-    startNoisyCluster(1);
-    runLoad(15_000);
-    long noFaultMs = runLoad(25_000);
-    long frozenHeadMs = measureFault(0, SimulatedNode::pauseProcess, 2_000);
-    runLoad(5_000);
-    long frozenMiddleMs = measureFault(1, SimulatedNode::pauseProcess, 2_000);
-    runLoad(5_000);
-    long crashedHeadMs = measureFault(0, SimulatedNode::crashProcess, 2_000);
-    System.out.printf(
-        "falseRemovalCount=%d noFaultMs=%d frozenHeadMs=%d frozenMiddleMs=%d crashedHeadMs=%d%n",
-        falseRemovals.size(), noFaultMs, frozenHeadMs, frozenMiddleMs, crashedHeadMs);
+  @RepeatedTest(2)
+  void keepsMembersThroughDelaysThatNoiseExplainsAndReplacesFaultyOnesWithin300Ms() {
+    startNoisyCluster(8, noisyCluster -> new HeavyTailedNoise(noisyCluster, /* tailShape= */ 2.4));
+    runLoad(25_000);
+    noise.stopNoise();
+    runLoad(3_000);
 
-    assertThat(frozenHeadMs).isLessThan(2_000);
-    assertThat(frozenMiddleMs).isLessThan(2_000);
-    assertThat(crashedHeadMs).isLessThan(2_000);
+    for (int memberIndex = 0; memberIndex < 3; memberIndex++) {
+      List<SimulatedNode> members = getMembers();
+      measureFault(memberIndex, SimulatedNode::pauseProcess, 100);
+      measureFault(memberIndex, SimulatedNode::stallDisk, 100);
+      assertThat(getMembers()).containsExactlyInAnyOrderElementsOf(members);
+    }
+
+    assertThat(measureFault(0, SimulatedNode::pauseProcess, 1_000)).isLessThan(300);
+    runLoad(2_000);
+    assertThat(measureFault(1, SimulatedNode::pauseProcess, 1_000)).isLessThan(300);
+    runLoad(2_000);
+    assertThat(measureFault(1, SimulatedNode::stallDisk, 1_000)).isLessThan(300);
+    runLoad(2_000);
+    assertThat(measureFault(0, SimulatedNode::crashProcess, 1_000)).isLessThan(100);
+  }
+
+  @RepeatedTest(2)
+  void learnsNoToleranceFromFaultsOfAQuietCluster() {
+    startNoisyCluster(0);
+    runLoad(3_000);
+
+    for (int faultIndex = 0; faultIndex < 5; faultIndex++) {
+      assertThat(measureFault(faultIndex % 2, SimulatedNode::pauseProcess, 400))
+          .as("worst wait at faultIndex=%d", faultIndex)
+          .isLessThan(130);
+      runLoad(5_000);
+    }
+    assertThat(falseRemovals).isEmpty();
   }
 }
