@@ -147,7 +147,7 @@ class ReturningHolderTest extends LoadFixture {
     startLog(labels, logBytes);
     List<ModelNode> holders =
         cluster.nodes.stream().filter(node -> !node.replicas.isEmpty()).toList();
-    var random = new SplittableRandom(labels.ordinal());
+    var random = new SplittableRandom(labels.name().hashCode());
     for (int count = 0; count < 40; count++) {
       ModelNode node = holders.get(random.nextInt(holders.size()));
       switch (random.nextInt(3)) {
