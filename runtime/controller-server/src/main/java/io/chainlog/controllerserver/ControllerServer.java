@@ -65,6 +65,22 @@ public final class ControllerServer implements AutoCloseable {
     return Objects.requireNonNull(startedReplica);
   }
 
+  public RaftReplica.Status getRaftStatus() {
+    return getReplica().getStatus();
+  }
+
+  public boolean isLeader() {
+    return getReplica().getLeaderId().equals(getReplica().getId());
+  }
+
+  /** Stops as a crash would. */
+  public void closeWithoutHandover() {
+    if (stopping.compareAndSet(false, true)) {
+      closeResources();
+      termination.complete(null);
+    }
+  }
+
   /** Blocks until the server is closed, or throws the error that has stopped it. */
   public void awaitTermination() throws IOException, InterruptedException {
     try {

@@ -37,6 +37,9 @@ public final class ControllerMain {
               ConversionGuard.checkController(config);
               return ControllerServer.startServer(config, instrumentation);
             });
+    if (!settings.isEnabled(CommonSettings.SKIP_WARM_UP) && config.peers().size() > 1) {
+      WarmUp.startElectionWarmUp(server, config.security().isEnabled());
+    }
     ServerProcess.runUntilSignal(server, server::awaitTermination);
   }
 }

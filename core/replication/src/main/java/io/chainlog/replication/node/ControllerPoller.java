@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * Polls the controller leader, finds a new one, and tracks contact with a majority (P5). An
  * overloaded leader looks like a lost one, so a search must add little load: controllers that may
  * lead get the usual polls, and all others are probed at a falling rate. The winner of an election
- * notifies the nodes that have probed it.
+ * notifies the nodes that have probed it, also those that have not yet missed the former leader.
  *
  * <p>An idle node announces a longer interval in its poll. It waits that long only if the answer
  * brings a new confirmation, so a lost leader or majority restores the usual rate.
@@ -34,6 +34,9 @@ final class ControllerPoller {
 
   /** Shorter than the silence after which a new leader gives a node no role. */
   private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
+
+  /** Keeps a connection to each follower, on which it can announce its election. */
+  private static final long FOLLOWER_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /**
    * The newest confirmed poll of an idle node is up to two intervals old, and a controller election
@@ -247,10 +250,14 @@ final class ControllerPoller {
   }
 
   void handleElection(String address) {
-    if (searching) {
-      addCandidate(address);
-      requestUrgentPoll();
+    // The former leader may be silent, and its timeout may still be running.
+    if (!address.equals(leaderAddress)) {
+      leaderConnected = false;
+      inIdleInterval = false;
     }
+    updateSearch(scheduler.getMonotonicNanos());
+    addCandidate(address);
+    requestUrgentPoll();
   }
 
   private void advanceLeaderContact(long nanos) {
@@ -305,6 +312,9 @@ final class ControllerPoller {
     if (isProbeDue(nowNanos)) {
       addresses.addAll(controllerAddresses);
       nextProbeNanos = nowNanos + computeProbeIntervalNanos(nowNanos);
+    } else if (!searching && nowNanos - nextProbeNanos >= FOLLOWER_PROBE_INTERVAL_NANOS) {
+      addresses.addAll(controllerAddresses);
+      nextProbeNanos = nowNanos;
     }
     if (!addresses.isEmpty()) {
       lastPollNanos = nowNanos;

@@ -22,12 +22,22 @@ import org.slf4j.LoggerFactory;
 final class LeaderWatch {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaderWatch.class);
   static final long CHECK_INTERVAL_MS = 50;
-  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long QUERY_TIMEOUT_MS = 250;
 
+  /** The leader sends a heartbeat at each check, so one has been missed after this time. */
+  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(2 * CHECK_INTERVAL_MS);
+
+  /** With the silence before it, this outlasts a pause of 230 ms that begins at any time. */
+  private static final long QUERY_TIMEOUT_MS = 180;
+
+  private final Runnable heartbeatSender;
   private final Semaphore closedConnections = new Semaphore(0);
   private volatile long contactNanos;
   private volatile boolean hasSeenLeader;
+
+  /** {@code heartbeatSender} sends a heartbeat to each follower, without waiting. */
+  LeaderWatch(Runnable heartbeatSender) {
+    this.heartbeatSender = heartbeatSender;
+  }
 
   /** Any thread may call this. */
   void recordLeaderContact() {
@@ -42,14 +52,19 @@ final class LeaderWatch {
 
   /** Waits for at most one check interval, and then checks. One thread calls this in a loop. */
   void runCheck(LocalVoter voter, StatusClient client) throws IOException, InterruptedException {
+    long intervalNanos = TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MS);
+    long remainingNanos = contactNanos + SILENCE_NANOS - System.nanoTime();
     boolean connectionClosed =
-        closedConnections.tryAcquire(CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        closedConnections.tryAcquire(
+            remainingNanos > 0 ? Math.min(remainingNanos, intervalNanos) : intervalNanos,
+            TimeUnit.NANOSECONDS);
     closedConnections.drainPermits();
     if (voter.getDivision().getInfo().isLeader()) {
       recordLeaderContact();
+      heartbeatSender.run();
     }
     long startNanos = System.nanoTime();
-    boolean suspected = connectionClosed || startNanos - contactNanos > SILENCE_NANOS;
+    boolean suspected = connectionClosed || startNanos - contactNanos >= SILENCE_NANOS;
     if (!suspected || !hasSeenLeader || !voter.getDivision().getInfo().isFollower()) {
       return;
     }
@@ -57,9 +72,13 @@ final class LeaderWatch {
     List<PeerStatus> replies =
         client.queryPeers(
             new StatusQuery(self, false, 0), self.membership().listIds(), QUERY_TIMEOUT_MS);
+    // After a pause of this process, the leader's reply may be waiting in a socket.
+    boolean wasPaused =
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
+            > QUERY_TIMEOUT_MS + CHECK_INTERVAL_MS;
     if (replies.stream().anyMatch(PeerStatus::leader)) {
       recordLeaderContact();
-    } else if (contactNanos - startNanos < 0 && isBestCandidate(self, replies)) {
+    } else if (!wasPaused && contactNanos - startNanos < 0 && isBestCandidate(self, replies)) {
       LOGGER.info("The leader of term {} does not answer; starting an election", self.term());
       voter.startElection(self.lastEntry());
     }

@@ -52,9 +52,10 @@ final class RpcFilter {
   /** From the last status reply of each peer. */
   private final Map<String, String> sitesByPeerId = new ConcurrentHashMap<>();
 
-  private final LeaderWatch leaderWatch = new LeaderWatch();
   private final SenderVerifier verifier = new SenderVerifier();
   private final Map<RaftPeerId, FilteredLogAppender> appenders = new ConcurrentHashMap<>();
+  private final LeaderWatch leaderWatch =
+      new LeaderWatch(() -> appenders.values().forEach(FilteredLogAppender::triggerHeartbeat));
   private final NonMemberVotes nonMemberVotes = new NonMemberVotes();
   private final CurrentVotes currentVotes = new CurrentVotes();
 

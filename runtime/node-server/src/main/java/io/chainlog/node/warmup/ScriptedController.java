@@ -19,16 +19,13 @@ import io.chainlog.cluster.control.PollDeltas;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.FrameDecoder;
 import io.chainlog.transport.ListenAddress;
+import io.chainlog.transport.PortReservations;
 import io.chainlog.transport.Sockets;
 import io.chainlog.transport.security.SecurityContext;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,7 +41,7 @@ public class ScriptedController implements AutoCloseable {
   private final Map<Channel, Poll> pollsByChannel = new ConcurrentHashMap<>();
   private final Map<Channel, GatewayPoll> gatewayPolls = new ConcurrentHashMap<>();
   private final EventLoopGroup group = EventLoops.createGroup("controller", 1);
-  private final List<Socket> portReservations = new ArrayList<>();
+  private final PortReservations ports = new PortReservations();
   private final ListenAddress address = reserveAddress();
   private final List<TopicDescriptor> topics;
   private volatile @Nullable TableUpdate table;
@@ -57,16 +54,9 @@ public class ScriptedController implements AutoCloseable {
     new Sockets(security).listenForMembers(address, group, this::initializeChannel);
   }
 
-  /**
-   * Returns an address that stays free until this controller closes. Linux gives a bound port to no
-   * other socket automatically, and lets one with SO_REUSEADDR listen on it.
-   */
+  /** Returns an address that stays free until this controller closes. */
   public final ListenAddress reserveAddress() throws IOException {
-    var reservation = new Socket();
-    portReservations.add(reservation);
-    reservation.setReuseAddress(true);
-    reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    return ListenAddress.createLoopback(reservation.getLocalPort());
+    return ports.reserveAddress();
   }
 
   public String getAddress() {
@@ -138,9 +128,7 @@ public class ScriptedController implements AutoCloseable {
   public void close() {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     try {
-      for (Socket reservation : portReservations) {
-        reservation.close();
-      }
+      ports.close();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -1,5 +1,8 @@
 package io.chainlog.server.warmup;
 
+import static io.chainlog.server.warmup.WarmUp.TIMEOUT_SECONDS;
+import static io.chainlog.server.warmup.WarmUp.waitUntil;
+
 import io.chainlog.client.ChainlogClient;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.ClientOptions;
@@ -24,7 +27,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -40,7 +42,6 @@ final class NodeWarmUp implements SubscriptionListener {
   private static final String SPARE_ID = "spare";
   private static final int LOG_COUNT = 8;
   private static final int PAYLOAD_BYTES = 200;
-  private static final long TIMEOUT_SECONDS = 60;
   private static final TopicDescriptor TOPIC =
       new TopicDescriptor("warm-up", 1, IntStream.range(0, LOG_COUNT).boxed().toList(), 3, 2, 0, 0);
 
@@ -189,16 +190,5 @@ final class NodeWarmUp implements SubscriptionListener {
 
   private static LogName getLogName(int index) {
     return new LogName(TOPIC.name(), index % LOG_COUNT);
-  }
-
-  private static void waitUntil(String description, BooleanSupplier condition)
-      throws InterruptedException, TimeoutException {
-    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
-    while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new TimeoutException("timed out waiting until " + description);
-      }
-      Thread.sleep(10);
-    }
   }
 }

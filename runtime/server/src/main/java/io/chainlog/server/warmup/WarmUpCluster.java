@@ -1,5 +1,7 @@
 package io.chainlog.server.warmup;
 
+import static io.chainlog.server.warmup.WarmUpSecurity.CERTIFICATE_VALIDITY;
+
 import io.chainlog.client.ClientOptions;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.gatewayserver.GatewayConfig;
@@ -20,7 +22,6 @@ import io.chainlog.transport.security.SecurityConfig;
 import io.chainlog.transport.security.SecurityContext;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * share no identity, key or state with the real node.
  */
 final class WarmUpCluster implements AutoCloseable {
-  private static final Duration CERTIFICATE_VALIDITY = Duration.ofHours(1);
 
   /** The small cache makes a returning node copy what it missed. */
   private static final NodeInstrumentation IN_MEMORY =
@@ -62,15 +62,9 @@ final class WarmUpCluster implements AutoCloseable {
       throws IOException {
     this.directory = directory;
     this.livenessConnections = livenessConnections;
-    if (secure) {
-      Path memberDirectory = directory.resolve("member");
-      authority = ClusterAuthority.createOrOpenAuthority(directory.resolve("authority"));
-      authority.writeMemberDirectory(memberDirectory, List.of("127.0.0.1"), CERTIFICATE_VALIDITY);
-      securityConfig = new SecurityConfig(memberDirectory, false);
-    } else {
-      authority = null;
-      securityConfig = SecurityConfig.LOOPBACK_ONLY;
-    }
+    var warmUpSecurity = new WarmUpSecurity(directory, secure);
+    authority = warmUpSecurity.getAuthority();
+    securityConfig = warmUpSecurity.getMemberConfig();
     security = SecurityContext.loadContext(securityConfig);
     controller = new ScriptedController(security, List.of(topic));
   }

@@ -22,4 +22,17 @@ final class WarmUpLogFilterTest {
 
     assertThat(appender.list).extracting(ILoggingEvent::getMessage).containsExactly("real");
   }
+
+  @Test
+  void hidesRatisErrorsAboutTheWarmUpOnAnyThread() {
+    var logger = ((LoggerContext) LoggerFactory.getILoggerFactory()).getLogger("org.apache.ratis.Test");
+    var appender = new ListAppender<ILoggingEvent>();
+    appender.start();
+    logger.addAppender(appender);
+
+    logger.error("{}: failed", ElectionWarmUp.ID_PREFIX + 0);
+    logger.error("{}: failed", "c1");
+
+    assertThat(appender.list).extracting(ILoggingEvent::getFormattedMessage).containsExactly("c1: failed");
+  }
 }
