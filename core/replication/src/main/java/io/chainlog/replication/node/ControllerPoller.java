@@ -36,7 +36,7 @@ final class ControllerPoller {
   private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
 
   /** Keeps a connection to each follower, on which it can announce its election. */
-  private static final long FOLLOWER_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long FOLLOWER_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /**
    * The newest confirmed poll of an idle node is up to two intervals old, and a controller election
@@ -48,6 +48,10 @@ final class ControllerPoller {
       POLL_INTERVAL_NANOS + TimeUnit.MILLISECONDS.toNanos(IDLE_EXTRA_DELAY_MS);
 
   private static final long URGENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** Urgent polls take at most a twentieth of the core thread's time. */
+  private static final int URGENT_INTERVAL_PER_DURATION = 20;
+
   private static final long LEADER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
 
   /** Two intervals of an idle node. */
@@ -94,6 +98,8 @@ final class ControllerPoller {
   private boolean inIdleInterval;
 
   private boolean urgentPollScheduled;
+  private long nextUrgentPollNanos;
+  private long urgentPollDurationNanos;
   private boolean stopped;
 
   ControllerPoller(List<String> controllerAddresses, Scheduler scheduler, PollSink sink) {
@@ -106,6 +112,7 @@ final class ControllerPoller {
     this.leaderContactNanos = confirmedNanos;
     this.tableConfirmationNanos = confirmedNanos;
     this.lastReplyNanos = scheduler.getMonotonicNanos();
+    this.nextUrgentPollNanos = lastPollNanos;
   }
 
   long getLastSequence() {
@@ -189,13 +196,28 @@ final class ControllerPoller {
       return;
     }
     urgentPollScheduled = true;
-    long delayNanos = lastPollNanos + URGENT_INTERVAL_NANOS - scheduler.getMonotonicNanos();
+    long nowNanos = scheduler.getMonotonicNanos();
+    long delayNanos =
+        Math.max(lastPollNanos + URGENT_INTERVAL_NANOS - nowNanos, nextUrgentPollNanos - nowNanos);
     scheduler.schedule(
         Math.max(0, delayNanos),
         () -> {
           urgentPollScheduled = false;
-          sendPoll();
+          sendUrgentPoll();
         });
+  }
+
+  /**
+   * A poll reports every replica, and in a failover each replica requests one. The shorter of two
+   * durations counts, because one may include a pause of the process.
+   */
+  private void sendUrgentPoll() {
+    long startNanos = scheduler.getMonotonicNanos();
+    sendPoll();
+    long durationNanos = scheduler.getMonotonicNanos() - startNanos;
+    long pauseNanos = URGENT_INTERVAL_PER_DURATION * Math.min(durationNanos, urgentPollDurationNanos);
+    nextUrgentPollNanos = startNanos + Math.min(pauseNanos, POLL_INTERVAL_NANOS);
+    urgentPollDurationNanos = durationNanos;
   }
 
   void stopPolling() {

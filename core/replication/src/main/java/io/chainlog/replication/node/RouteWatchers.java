@@ -14,7 +14,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.LinkedHashSet;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -55,14 +57,10 @@ public final class RouteWatchers {
     /** When each paced poll's last report of a late append expires. */
     final Map<ClientConnection, Long> reportExpiryTimes = new LinkedHashMap<>();
 
-    final ReplaceableTimer pacingTimer =
-        new ReplaceableTimer(scheduler, () -> sendPacedAnswers(this));
     LogRoute route;
     int internalCount;
     long nextSequence;
     long dueSequence;
-    long lastPacingNanos;
-    long intervalNanos = SLOW_INTERVAL_NANOS;
 
     /** Whether the paced answers announce a new head. */
     boolean isPacingHeadChange;
@@ -79,6 +77,65 @@ public final class RouteWatchers {
     }
   }
 
+  /** One rate for all logs, which take turns, because a failure changes hundreds of routes. */
+  private final class AnswerPacer {
+    final SequencedSet<LogWatchers> dueLogs = new LinkedHashSet<>();
+    final long intervalNanos;
+    long intervalStartNanos;
+    int remainingAnswerCount;
+    boolean isTimerScheduled;
+
+    AnswerPacer(long intervalNanos) {
+      this.intervalNanos = intervalNanos;
+      intervalStartNanos = scheduler.getMonotonicNanos() - intervalNanos;
+    }
+
+    void addLog(LogWatchers watchers) {
+      dueLogs.add(watchers);
+      if (!isTimerScheduled && countElapsedIntervals() > 0) {
+        startIntervals(1);
+      }
+      sendAnswers();
+    }
+
+    private void handleTimer() {
+      isTimerScheduled = false;
+      // The timers of a busy node run late.
+      startIntervals(Math.clamp(countElapsedIntervals(), 1, MAX_INTERVAL_COUNT));
+      sendAnswers();
+    }
+
+    private long countElapsedIntervals() {
+      return (scheduler.getMonotonicNanos() - intervalStartNanos) / intervalNanos;
+    }
+
+    private void startIntervals(int count) {
+      intervalStartNanos = scheduler.getMonotonicNanos();
+      remainingAnswerCount = count * ANSWERS_PER_INTERVAL;
+    }
+
+    private void sendAnswers() {
+      while (remainingAnswerCount > 0 && !dueLogs.isEmpty()) {
+        LogWatchers watchers = dueLogs.removeFirst();
+        if (watchers.hasDuePoll()) {
+          remainingAnswerCount--;
+          answerPoll(watchers, watchers.pacedPolls.firstEntry().getKey());
+        }
+        if (watchers.hasDuePoll()) {
+          dueLogs.add(watchers);
+        } else {
+          watchers.isPacingHeadChange = false;
+        }
+      }
+      if (!dueLogs.isEmpty() && !isTimerScheduled) {
+        isTimerScheduled = true;
+        scheduler.schedule(intervalNanos, this::handleTimer);
+      }
+    }
+  }
+
+  private final AnswerPacer fastPacer;
+  private final AnswerPacer slowPacer;
   private final Scheduler scheduler;
   private final IntFunction<LogRoute> routeFinder;
   private final IntPredicate isHeadOfLog;
@@ -90,6 +147,8 @@ public final class RouteWatchers {
     this.scheduler = scheduler;
     this.routeFinder = routeFinder;
     this.isHeadOfLog = isHeadOfLog;
+    fastPacer = new AnswerPacer(FAST_INTERVAL_NANOS);
+    slowPacer = new AnswerPacer(SLOW_INTERVAL_NANOS);
   }
 
   /** Returns how many servers, or how many other clients, have a poll of the log at this node. */
@@ -167,6 +226,7 @@ public final class RouteWatchers {
         || !watchers.route.isNewerThan(previous.epoch(), previous.addresses().size())) {
       return;
     }
+    boolean isFast = fastPacer.dueLogs.contains(watchers);
     if (!getPrefix(previous, 1).equals(getPrefix(watchers.route, 1))) {
       answerLateClients(watchers);
       boolean hasOtherAnnouncer =
@@ -174,10 +234,10 @@ public final class RouteWatchers {
               && watchers.route.addresses().stream()
                   .skip(1)
                   .anyMatch(previous.addresses()::contains);
-      watchers.intervalNanos = hasOtherAnnouncer ? SLOW_INTERVAL_NANOS : FAST_INTERVAL_NANOS;
+      isFast = !hasOtherAnnouncer;
       watchers.isPacingHeadChange = true;
     }
-    startPacedAnswers(watchers);
+    startPacedAnswers(watchers, isFast);
   }
 
   /** Refuses the log's polls, because a client whose head is down sends no other request. */
@@ -187,8 +247,7 @@ public final class RouteWatchers {
       watchers.deletionMessage = message;
       List.copyOf(watchers.urgentPolls.keySet())
           .forEach(connection -> answerPoll(watchers, connection));
-      watchers.intervalNanos = FAST_INTERVAL_NANOS;
-      startPacedAnswers(watchers);
+      startPacedAnswers(watchers, /* isFast= */ true);
     }
   }
 
@@ -212,30 +271,10 @@ public final class RouteWatchers {
     connections.forEach(connection -> answerPoll(watchers, connection));
   }
 
-  private void startPacedAnswers(LogWatchers watchers) {
+  private void startPacedAnswers(LogWatchers watchers, boolean isFast) {
     watchers.dueSequence = watchers.nextSequence;
-    watchers.lastPacingNanos = scheduler.getMonotonicNanos();
-    sendPacedAnswers(watchers);
-  }
-
-  private void sendPacedAnswers(LogWatchers watchers) {
-    long nowNanos = scheduler.getMonotonicNanos();
-    // The timers of a busy node run late.
-    int intervalCount =
-        Math.clamp(
-            (nowNanos - watchers.lastPacingNanos) / watchers.intervalNanos, 1, MAX_INTERVAL_COUNT);
-    watchers.lastPacingNanos = nowNanos;
-    for (int count = 0;
-        count < intervalCount * ANSWERS_PER_INTERVAL && watchers.hasDuePoll();
-        count++) {
-      answerPoll(watchers, watchers.pacedPolls.firstEntry().getKey());
-    }
-    if (watchers.hasDuePoll()) {
-      watchers.pacingTimer.setDelay(watchers.intervalNanos);
-    } else {
-      watchers.isPacingHeadChange = false;
-      watchers.intervalNanos = SLOW_INTERVAL_NANOS;
-    }
+    (isFast ? slowPacer : fastPacer).dueLogs.remove(watchers);
+    (isFast ? fastPacer : slowPacer).addLog(watchers);
   }
 
   private void answerPoll(LogWatchers watchers, ClientConnection connection) {

@@ -120,6 +120,48 @@ class ControllerPollerTest {
   }
 
   @Test
+  void pollsTheWinnerOfAnElectionBeforeTheTimeoutOfASilentLeader() {
+    runTicks(1000, confirmAt("b"));
+
+    poller.handleElection("c");
+    scheduler.runNextTimer();
+
+    assertThat(polledAddresses).contains("c");
+  }
+
+  @Test
+  void keepsAConnectionToEachFollowerWithRareProbes() {
+    runTicks(1000, confirmAt("b"));
+
+    List<String> addresses = runTicks(20_000, confirmAt("b"));
+
+    assertThat(addresses).filteredOn(address -> !address.equals("b")).containsExactly("a", "c", "a", "c");
+  }
+
+  @Test
+  void spendsAtMostATwentiethOfItsTimeOnUrgentPolls() {
+    var sendTimesNanos = new ArrayList<Long>();
+    var slowPoller =
+        new ControllerPoller(
+            List.of("a"),
+            scheduler,
+            (_, _) -> {
+              sendTimesNanos.add(scheduler.getMonotonicNanos());
+              scheduler.skipTime(2);
+            });
+    slowPoller.handleConfirmation("a", 0);
+    slowPoller.handleTick(false);
+
+    for (int count = 0; count < 5; count++) {
+      slowPoller.handleConfirmation("a", slowPoller.getLastSequence());
+      slowPoller.requestUrgentPoll();
+      scheduler.runNextTimer();
+    }
+
+    assertThat(sendTimesNanos.get(5) - sendTimesNanos.get(4)).isEqualTo(40_000_000);
+  }
+
+  @Test
   void pollsAHintedLeaderThatIsNotConfigured() {
     runTicks(200, confirmAt("d").andThen(_ -> poller.handleLeaderHint("d")));
 

@@ -78,17 +78,24 @@ final class RequestHandoff {
     }
   }
 
-  /** The core's queue holds one chunk at a time, so a backlog delays no timer and no sync. */
+  /**
+   * The core's queue holds about one full chunk's work at a time, so a backlog delays no timer and
+   * no sync. Small chunks share a task, or each would wait for all other tasks of a busy core.
+   */
   private void dispatchNextChunk() {
-    RequestChunk chunk = submittedChunks.poll();
-    if (chunk != null) {
-      dispatchChunk(chunk);
+    int eventCount = 0;
+    int byteCount = 0;
+    for (RequestChunk chunk;
+        RequestChunk.isBelowCapacity(eventCount, byteCount)
+            && (chunk = submittedChunks.poll()) != null; ) {
+      byteCount += chunk.getUsedBytes();
+      eventCount += dispatchChunk(chunk);
     }
     dispatchScheduled.set(false);
     notifyCore();
   }
 
-  private void dispatchChunk(RequestChunk chunk) {
+  private int dispatchChunk(RequestChunk chunk) {
     int byteCount = chunk.getUsedBytes();
     long waitNanos = System.nanoTime() - chunk.openNanos;
     int eventCount = chunk.dispatchEvents(dispatcher, appendView);
@@ -99,6 +106,7 @@ final class RequestHandoff {
     // The most recently used chunk is the one most likely to be in a CPU cache.
     freeChunks.addFirst(chunk);
     chunkPermits.release(countPermits(byteCount));
+    return eventCount;
   }
 
   private void acquirePermits(int permitCount) {
