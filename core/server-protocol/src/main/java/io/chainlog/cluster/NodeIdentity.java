@@ -18,4 +18,18 @@ public record NodeIdentity(String nodeId, long storageId, long incarnation) {
     }
     return id;
   }
+
+  /** The generated method is slow without the optimizing compiler, which controllers lack. */
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof NodeIdentity identity
+        && incarnation == identity.incarnation
+        && storageId == identity.storageId
+        && nodeId.equals(identity.nodeId);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * nodeId.hashCode() + Long.hashCode(storageId)) + Long.hashCode(incarnation);
+  }
 }

@@ -110,7 +110,13 @@ public record LogRecord(
   }
 
   public List<NodeIdentity> getMemberIdentities() {
-    return chain.members().stream().map(ChainMember::identity).toList();
+    // A plan calls this dozens of times, and a stream is slow without the optimizing compiler.
+    List<ChainMember> members = chain.members();
+    var identities = new NodeIdentity[members.size()];
+    for (int index = 0; index < identities.length; index++) {
+      identities[index] = members.get(index).identity();
+    }
+    return List.of(identities);
   }
 
   public List<String> getMemberIds() {
