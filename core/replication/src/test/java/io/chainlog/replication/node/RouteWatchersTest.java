@@ -71,6 +71,27 @@ final class RouteWatchersTest implements Scheduler {
   }
 
   @Test
+  void sharesOneRateAmongAllLogs() {
+    for (int logId = 0; logId < 100; logId++) {
+      for (int count = 0; count < 10; count++) {
+        watchers.addWatcher(new RecordingConnection(), new Request.WatchRoute(1, logId, 1, 3, false));
+      }
+    }
+
+    route = new LogRoute(0, 2, List.of("a", "c"));
+    for (int logId = 0; logId < 100; logId++) {
+      watchers.handleChainChange(logId);
+    }
+    assertThat(responses).hasSize(25);
+    timers.remove().run();
+    assertThat(responses).hasSize(50);
+    while (!timers.isEmpty()) {
+      timers.remove().run();
+    }
+    assertThat(responses).hasSize(1000);
+  }
+
+  @Test
   void newHeadPacesSlowlyOnlyIfAnotherMemberHasThePollsToo() {
     isHead = true;
     addWatchers(100, 1, false);
