@@ -215,7 +215,8 @@ final class ControllerPoller {
     long startNanos = scheduler.getMonotonicNanos();
     sendPoll();
     long durationNanos = scheduler.getMonotonicNanos() - startNanos;
-    long pauseNanos = URGENT_INTERVAL_PER_DURATION * Math.min(durationNanos, urgentPollDurationNanos);
+    long pauseNanos =
+        URGENT_INTERVAL_PER_DURATION * Math.min(durationNanos, urgentPollDurationNanos);
     nextUrgentPollNanos = startNanos + Math.min(pauseNanos, POLL_INTERVAL_NANOS);
     urgentPollDurationNanos = durationNanos;
   }

@@ -2,7 +2,6 @@ package io.chainlog.replication.node;
 
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
-import io.chainlog.protocol.ReplaceableTimer;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import io.chainlog.protocol.Scheduler;
@@ -11,10 +10,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.LinkedHashSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -47,7 +46,7 @@ public final class RouteWatchers {
 
   private record PacedPoll(Request.WatchRoute request, long sequence) {}
 
-  private final class LogWatchers {
+  private static final class LogWatchers {
     /** The polls of readers, and of clients that have a route from a node with a newer table. */
     final Map<ClientConnection, Request.WatchRoute> urgentPolls = new LinkedHashMap<>();
 

@@ -135,7 +135,9 @@ class ControllerPollerTest {
 
     List<String> addresses = runTicks(20_000, confirmAt("b"));
 
-    assertThat(addresses).filteredOn(address -> !address.equals("b")).containsExactly("a", "c", "a", "c");
+    assertThat(addresses)
+        .filteredOn(address -> !address.equals("b"))
+        .containsExactly("a", "c", "a", "c");
   }
 
   @Test

@@ -74,7 +74,8 @@ final class RouteWatchersTest implements Scheduler {
   void sharesOneRateAmongAllLogs() {
     for (int logId = 0; logId < 100; logId++) {
       for (int count = 0; count < 10; count++) {
-        watchers.addWatcher(new RecordingConnection(), new Request.WatchRoute(1, logId, 1, 3, false));
+        watchers.addWatcher(
+            new RecordingConnection(), new Request.WatchRoute(1, logId, 1, 3, false));
       }
     }
 
