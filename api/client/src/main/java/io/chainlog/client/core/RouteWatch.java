@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A late operation widens the watch: to the successor if it has no poll yet, then to all
  * members, and then to one node outside the route at a time, because the whole route may be
- * outdated. Gateways answer pings whatever their backlog, so there that search starts as soon as
- * both leave one unanswered.
+ * outdated. Servers answer pings whatever their backlog, so that search starts as soon as all
+ * members leave one unanswered.
  */
 final class RouteWatch {
   private static final long IDLE_TIMEOUT_NANOS = 300_000_000_000L;
@@ -38,6 +38,7 @@ final class RouteWatch {
   /** Multiples of the late time after which the watch widens. */
   private static final int ALL_MEMBERS_FACTOR = 8;
 
+  private static final int PING_FACTOR = 4;
   static final int OUTSIDE_FACTOR = 20;
   private static final int OUTSIDE_HANDSHAKE_FACTOR = 80;
 
@@ -70,6 +71,7 @@ final class RouteWatch {
   private long reportedStartNanos;
 
   private boolean isWidened;
+  private boolean isSuccessorSilent;
   private long lastWideningNanos;
   private @Nullable RoutePoll outsidePoll;
   private boolean wasOutsideReady;
@@ -85,7 +87,7 @@ final class RouteWatch {
     this.log = log;
     this.isForReads = isForReads;
     jitterFactor = context.random.nextDouble(1, 2);
-    outsideOrderSeed = context.random.nextLong();
+    outsideOrderSeed = pool.getOutsideOrderSeed();
     headAddress = log.getHeadAddress();
   }
 
@@ -148,6 +150,9 @@ final class RouteWatch {
       log.requestResolution(nowNanos);
     } else if (overdueNanos >= lateNanos || hasFailed || headAddress == null) {
       widenWatch(overdueNanos, lateNanos, nowNanos);
+      if (isSuccessorSilent && !log.isGatewayRoute() && overdueNanos < OUTSIDE_FACTOR * lateNanos) {
+        return lateNanos / 2;
+      }
     } else {
       return lateNanos - (waitedNanos < lateNanos ? waitedNanos : overdueNanos);
     }
@@ -159,6 +164,7 @@ final class RouteWatch {
     hasLostHead = false;
     if (isWidened) {
       isWidened = false;
+      outsideIndex = log.isGatewayRoute() ? outsideIndex : 0;
       cancelPollsExcept(listStandbyAddresses());
     }
   }
@@ -418,7 +424,10 @@ final class RouteWatch {
     lastWideningNanos = nowNanos;
     scheduleRenewal();
     List<String> members = log.getLastMembers();
-    boolean includesAll = overdueNanos >= ALL_MEMBERS_FACTOR * lateNanos;
+    boolean isRouteSilent = areMembersSilent(overdueNanos, lateNanos, nowNanos);
+    boolean includesAll =
+        overdueNanos >= ALL_MEMBERS_FACTOR * lateNanos
+            || (isSuccessorSilent && !log.isGatewayRoute());
     boolean hasUsableMember = false;
     // Appends start at the successor, and reads at the tail. The head is last for both.
     for (int step = 1;
@@ -435,9 +444,7 @@ final class RouteWatch {
       }
       hasUsableMember |= !poll.hasFailed();
     }
-    boolean isRouteSilent =
-        log.isGatewayRoute() && areGatewaysSilent(overdueNanos, lateNanos, nowNanos);
-    if (isRouteSilent) {
+    if (isRouteSilent && log.isGatewayRoute()) {
       // A reader may use either gateway.
       members.stream()
           .limit(isForReads ? members.size() : 1)
@@ -470,21 +477,33 @@ final class RouteWatch {
             .allMatch(member -> member.isProbed() || !member.isReady());
   }
 
-  /** Pings the spare, whose packet a report shares, and the primary only if the spare is late. */
-  private boolean areGatewaysSilent(long overdueNanos, long lateNanos, long nowNanos) {
-    List<String> gateways = log.getLastMembers();
-    long expectedNanos = Math.min(getExpectedWaitNanos(nowNanos), OUTSIDE_FACTOR * lateNanos);
-    if (gateways.isEmpty() || overdueNanos < lateNanos + expectedNanos) {
+  /**
+   * Pings the successor or spare, whose packet a report shares, and the others only if that is
+   * late. A chain waits longer, because most of its failovers end without any search.
+   */
+  private boolean areMembersSilent(long overdueNanos, long lateNanos, long nowNanos) {
+    List<String> members = log.getLastMembers();
+    long startNanos =
+        log.isGatewayRoute()
+            ? lateNanos + Math.min(getExpectedWaitNanos(nowNanos), OUTSIDE_FACTOR * lateNanos)
+            : PING_FACTOR * lateNanos;
+    isSuccessorSilent = false;
+    if (members.isEmpty() || overdueNanos < startNanos) {
       return false;
     }
     long maxAgeNanos = Math.max(lateNanos, overdueNanos / 2);
-    long spareNanos =
-        pool.getSession(gateways.get(gateways.size() - 1))
-            .measureUnresponsiveNanos(maxAgeNanos, nowNanos);
-    return spareNanos >= lateNanos / 2
-        && pool.getSession(gateways.get(0)).measureUnresponsiveNanos(maxAgeNanos, nowNanos)
-            >= lateNanos
-        && spareNanos >= 2 * lateNanos;
+    String successor = members.get(1 % members.size());
+    long successorNanos =
+        pool.getSession(successor).measureUnresponsiveNanos(maxAgeNanos, nowNanos);
+    isSuccessorSilent = successorNanos >= lateNanos / 2;
+    boolean areAllSilent = successorNanos >= 2 * lateNanos;
+    for (String address : members) {
+      if (isSuccessorSilent && !address.equals(successor)) {
+        areAllSilent &=
+            pool.getSession(address).measureUnresponsiveNanos(maxAgeNanos, nowNanos) >= lateNanos;
+      }
+    }
+    return areAllSilent;
   }
 
   /** A reader uses either of its gateways, and needs another one only if it reaches neither. */
@@ -509,8 +528,7 @@ final class RouteWatch {
       EndpointSession outside = outsidePoll.getSession();
       // After several unanswered gateways, the client's own link is the likelier cause.
       boolean isLost =
-          log.isGatewayRoute()
-              && overdueNanos < OUTSIDE_FACTOR * lateNanos
+          overdueNanos < OUTSIDE_FACTOR * lateNanos
               && !hasFailed
               && !outside.isAwaitingWelcome()
               && outside.measureUnresponsiveNanos(intervalNanos, nowNanos) >= lateNanos;

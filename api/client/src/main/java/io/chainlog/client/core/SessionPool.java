@@ -19,6 +19,7 @@ final class SessionPool {
   private final Map<CachedRoute, RouteWatch> appendWatches = new LinkedHashMap<>();
   private final Map<CachedRoute, RouteWatch> readWatches = new LinkedHashMap<>();
   private final HandshakePacer handshakePacer;
+  private long outsideOrderSeed;
   private boolean isClosed;
 
   /** The watches that the last removal kept. The next one waits until their number has doubled. */
@@ -124,8 +125,17 @@ final class SessionPool {
     return appendWatches.values().stream().anyMatch(RouteWatch::isConnectingToHead);
   }
 
+  /** Counts those that wait in a node. An unanswered connect shows a lost node, and no queue. */
   long countHandshakes() {
-    return sessions.values().stream().filter(EndpointSession::isConnecting).count();
+    return sessions.values().stream().filter(EndpointSession::isAwaitingWelcome).count();
+  }
+
+  /** All logs search outside their routes in one random order, and so share the connections. */
+  long getOutsideOrderSeed() {
+    if (outsideOrderSeed == 0) {
+      outsideOrderSeed = context.random.nextLong();
+    }
+    return outsideOrderSeed;
   }
 
   RouteWatch getAppendWatch(CachedRoute log) {

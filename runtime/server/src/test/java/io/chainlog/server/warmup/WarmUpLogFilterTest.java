@@ -25,7 +25,8 @@ final class WarmUpLogFilterTest {
 
   @Test
   void hidesRatisErrorsAboutTheWarmUpOnAnyThread() {
-    var logger = ((LoggerContext) LoggerFactory.getILoggerFactory()).getLogger("org.apache.ratis.Test");
+    var logger =
+        ((LoggerContext) LoggerFactory.getILoggerFactory()).getLogger("org.apache.ratis.Test");
     var appender = new ListAppender<ILoggingEvent>();
     appender.start();
     logger.addAppender(appender);
@@ -33,6 +34,8 @@ final class WarmUpLogFilterTest {
     logger.error("{}: failed", ElectionWarmUp.ID_PREFIX + 0);
     logger.error("{}: failed", "c1");
 
-    assertThat(appender.list).extracting(ILoggingEvent::getFormattedMessage).containsExactly("c1: failed");
+    assertThat(appender.list)
+        .extracting(ILoggingEvent::getFormattedMessage)
+        .containsExactly("c1: failed");
   }
 }
