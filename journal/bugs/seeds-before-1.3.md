@@ -5,6 +5,6 @@
 | Seeds | Failure | Suspected cause |
 | --- | --- | --- |
 | 131001914, 131005438 | A whole chain keeps two members in one site, although another site has none. | The new [wait for a holder](../holder-wait.md) |
-| 131004306, 131017396 | One client still waits 5 s after a gateway has lost its link to a head. | A case that the new [rule for gateways](../gateway-faults.md) misses. The check is new too. |
+| 131004306, 131017396 | One client still waits 5 s after a gateway has lost its link to a head. | Traced and [fixed](idle-head-vetoes-gateway-report.md) later. |
 
 Earlier, on 6e08dff3, 6,000 seeds from 130000000 had no failure.

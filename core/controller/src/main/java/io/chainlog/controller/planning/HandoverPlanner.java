@@ -71,8 +71,15 @@ final class HandoverPlanner {
 
   private static @Nullable String findFault(
       ChainHealth health, ReplicaView head, HeadFaultReport faultReport) {
+    // An idle head reports a backlog only for its last slow retries. They do not explain the
+    // unanswered probes for which a gateway has given it a head backoff.
+    boolean isIdleAndUnreached =
+        faultReport == HeadFaultReport.UNREACHABLE
+            && head.node().health().headBackoffActive()
+            && !head.getActivity(health.getView().getEpoch()).busy();
     // The report of a head that is too busy to poll on time may be outdated.
-    if (health.getView().hasBacklog() || head.node().getPollAgeMs() >= Timeouts.OVERDUE_POLL_MS) {
+    if ((health.getView().hasBacklog() && !isIdleAndUnreached)
+        || head.node().getPollAgeMs() >= Timeouts.OVERDUE_POLL_MS) {
       return null;
     }
     // Another head would refuse appends for the same reason.

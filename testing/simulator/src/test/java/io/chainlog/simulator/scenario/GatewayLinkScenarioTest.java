@@ -248,6 +248,24 @@ class GatewayLinkScenarioTest extends GatewayScenario {
     assertThat(listGatewayIds()).hasSize(3);
   }
 
+  /** The head reports a slow retry as its own work for as long as that client's reports count. */
+  @RepeatedTest(3)
+  void movesAnUnreachedHeadWhoseLastAnswerWasASlowRetry() {
+    startChain(3);
+    appendPastCache();
+    startGateways(1);
+    runFor(6_000);
+    SimulatedNode head = getMembers().getFirst();
+    head.stallDiskFor(EventLoop.convertMillis(30));
+    assertThat(waitForResponse(sendAppend(head, /* requestId= */ 1)))
+        .isInstanceOf(Response.Acknowledged.class);
+
+    blockLinks(GatewayLinkFault.NO_TRAFFIC_TO_ONE_NODE, gateway);
+    runFor(3_500);
+
+    assertThat(getMembers().getFirst()).isNotEqualTo(head);
+  }
+
   @RepeatedTest(2)
   void keepsAHeadThatAReturningGatewayReachesLast() {
     startChain(3);
