@@ -95,10 +95,17 @@ record GeneratorSizing(
     return new GeneratorSizing(
         processCount,
         Math.ceilDiv(Math.clamp(neededThreadCount, 1, maxThreadCount), processCount),
-        Math.clamp(
-            workload.readers().tailingPerLog() + workload.readers().replaying(), 1, maxThreadCount),
+        Math.clamp(workload.readers().tailingPerLog(), 1, maxThreadCount)
+            + countReplayThreads(workload),
         Math.min(heapMib, findMemoryMib() / 3 / (processCount + 1)),
         expectsFaults);
+  }
+
+  /** Replays are other services, so they share no thread or connection with tailing readers. */
+  static int countReplayThreads(Workload workload) {
+    return Math.min(
+        workload.readers().replaying(),
+        Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
   }
 
   /** Returns the most connections that the workload can replace at once. */

@@ -39,16 +39,22 @@ final class ReadGenerator implements Generator {
   @Override
   public void prepareRun() {
     Workload.Readers readers = plan.getWorkload().readers();
+    int replayThreadCount =
+        Math.min(threadCount, GeneratorSizing.countReplayThreads(plan.getWorkload()));
+    int tailingThreadCount = Math.max(1, threadCount - replayThreadCount);
     for (int index = 0; index < readers.tailingPerLog(); index++) {
-      tailingReaders.add(createReader("tailing reader " + index));
+      tailingReaders.add(createReader("tailing reader " + index, index % tailingThreadCount));
     }
     callReaders(tailingReaders, reader -> reader.followLogs(logs));
     for (int index = 0; index < countShardReaders(readers.replaying()); index++) {
-      replayingReaders.add(createReader("replaying reader " + index));
+      int threadIndex = threadCount - 1 - index % replayThreadCount;
+      replayingReaders.add(createReader("replaying reader " + index, threadIndex));
     }
     for (int index = 0; index < countShardReaders(readers.stalled()); index++) {
       int log = logs[index % logs.length];
-      callReaders(List.of(createReader("stalled reader " + index)), reader -> reader.stallLog(log));
+      BenchmarkReader stalledReader =
+          createReader("stalled reader " + index, index % tailingThreadCount);
+      callReaders(List.of(stalledReader), reader -> reader.stallLog(log));
     }
   }
 
@@ -122,8 +128,8 @@ final class ReadGenerator implements Generator {
     return logs.length == 0 ? 0 : Math.ceilDiv(totalCount - shard.index(), ownerCount);
   }
 
-  private BenchmarkReader createReader(String name) {
-    var reader = new BenchmarkReader(name, plan, driver, allReaders.size() % threadCount);
+  private BenchmarkReader createReader(String name, int threadIndex) {
+    var reader = new BenchmarkReader(name, plan, driver, threadIndex);
     allReaders.add(reader);
     return reader;
   }
