@@ -13,6 +13,7 @@ import io.chainlog.protocol.DeletedOffsetMessage;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LostEndMessage;
 import io.chainlog.protocol.LostRangeMessage;
+import io.chainlog.protocol.RecordBatch;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
 import java.util.List;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Heartbeats stop on every member while a chain is broken, so their absence alone does not show
  * which member failed. The subscription moves when its {@link RouteWatch} shows that the member was
  * removed or that another is better, when the connection ends, or after a longer silence. A
- * heartbeat counts as silence if the member withholds entries for which it has credit.
+ * heartbeat counts as silence if the member withholds entries for which it has credit. A reader
+ * that falls steadily behind through no fault of its own tries another follower ({@link LagTrend}).
  *
  * <p>A paused subscription that exceeds the {@link SubscriptionBudget} is suspended: it leaves its
  * member, discards its undelivered entries, and fetches them again when it resumes.
@@ -99,6 +101,8 @@ public final class LogSubscription extends PendingOperation implements Subscript
   private int timeoutCount;
   private boolean isCatchingUpAfterTimeout;
   private long retryNanos;
+
+  /** By {@link OperationScheduler#getRunningNanos}: a pause of this thread is no silence. */
   private long lastResponseNanos;
 
   LogSubscription(ClientCore client, LogName logName, SubscriptionListener listener) {
@@ -146,9 +150,12 @@ public final class LogSubscription extends PendingOperation implements Subscript
   public void resumeDelivery() {
     if (isPaused) {
       isPaused = false;
+      if (attempt != null) {
+        attempt.lagTrend.resetTrend();
+      }
       context.scheduler.schedule(0, this::deliverEntries);
       if (isSuspended) {
-        lastResponseNanos = context.getNowNanos();
+        lastResponseNanos = context.operations.getRunningNanos();
         context.operations.runOperationLater(this);
       }
     }
@@ -190,7 +197,8 @@ public final class LogSubscription extends PendingOperation implements Subscript
         session.abortAbandonedResponse();
       }
     }
-    long waitedNanos = isPaused ? 0 : nowNanos - lastResponseNanos - HEARTBEAT_NANOS;
+    long waitedNanos =
+        isPaused ? 0 : context.operations.getRunningNanos() - lastResponseNanos - HEARTBEAT_NANOS;
     String replacement =
         attempt == null || attempt.isSlowDownload(nowNanos)
             ? null
@@ -237,12 +245,13 @@ public final class LogSubscription extends PendingOperation implements Subscript
     position = startPosition;
     resetCursor();
     members = new MemberSelector(resolvedLog, client.getReadPool());
-    lastResponseNanos = context.getNowNanos();
-    retryNanos = lastResponseNanos;
+    lastResponseNanos = context.operations.getRunningNanos();
+    retryNanos = context.getNowNanos();
     context.operations.runOperation(this);
   }
 
   private void deliverEntries() {
+    long deliveryStartNanos = context.operations.getRunningNanos();
     try {
       LogEntry entry;
 
@@ -262,6 +271,8 @@ public final class LogSubscription extends PendingOperation implements Subscript
       // The cursor has passed the entry, so delivery must not continue after any kind of failure.
       failSubscription(e);
     }
+    context.subscriptionBudget.addListenerNanos(
+        context.operations.getRunningNanos() - deliveryStartNanos);
     updateBufferedBytes();
     if (pendingRefusal != null && cursor.getNextOffset() >= cursor.getReceivedOffset()) {
       handleRefusedOffset(pendingRefusal);
@@ -344,7 +355,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
   }
 
   private void startAttempt(String address, CachedRoute subscribedLog, long nowNanos) {
-    attempt = new Attempt(client.getReadPool().getSession(address), subscribedLog, nowNanos);
+    attempt = new Attempt(client.getReadPool().getSession(address), subscribedLog);
     attempt.session.ensureReady(this, nowNanos);
   }
 
@@ -405,6 +416,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
   /** The subscription at one member. */
   private final class Attempt implements ResponseHandler {
     final EndpointSession session;
+    final LagTrend lagTrend = new LagTrend(MOVE_BASE_NANOS);
     private final int logId;
 
     /** 0 unless the node holds this subscription. */
@@ -414,10 +426,10 @@ public final class LogSubscription extends PendingOperation implements Subscript
     private long silenceStartDownloadCount;
     private long grantedBytes;
 
-    Attempt(EndpointSession session, CachedRoute subscribedLog, long nowNanos) {
+    Attempt(EndpointSession session, CachedRoute subscribedLog) {
       this.session = session;
       logId = subscribedLog.getLogId();
-      silenceStartNanos = nowNanos;
+      silenceStartNanos = context.operations.getRunningNanos();
       silenceStartDownloadCount = session.getDownloadCount();
     }
 
@@ -431,7 +443,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
                 timeoutNanos,
                 LIVE_CONNECTION_TIMEOUT_FACTOR * computeTimeoutNanos(context.roundTrips));
       }
-      long silenceNanos = nowNanos - silenceStartNanos;
+      long silenceNanos = context.operations.getRunningNanos() - silenceStartNanos;
       return silenceNanos >= timeoutNanos
           && !isSlowDownload(nowNanos)
           && !awaitsTurn(silenceNanos, timeoutNanos);
@@ -516,7 +528,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
     @Override
     public void handleResponse(Response response) {
       if (response instanceof Response.Entries entries) {
-        lastResponseNanos = context.getNowNanos();
+        lastResponseNanos = context.operations.getRunningNanos();
         failureCount = 0;
         if (!entries.batches().isEmpty()
             || entries.latestOffset() <= cursor.getReceivedOffset()
@@ -538,6 +550,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
           queryFingerprint();
         }
         cursor.addBatches(entries.batches());
+        checkLag(entries.batches());
         if (entries.latestOffset() >= 0 && entries.latestOffset() <= cursor.getReceivedOffset()) {
           isCatchingUpAfterTimeout = false;
         }
@@ -567,6 +580,19 @@ public final class LogSubscription extends PendingOperation implements Subscript
       }
     }
 
+    private void checkLag(List<RecordBatch> batches) {
+      if (!batches.isEmpty()
+          && !isPaused
+          && members != null
+          && lagTrend.recordBatch(
+              lastResponseNanos - context.subscriptionBudget.getListenerNanos(),
+              batches.get(batches.size() - 1).getTimestampMs(),
+              cursor.getReceivedBytes(),
+              context.subscriptionBudget.computeCreditBytes())) {
+        members.recordSlowDelivery(session.getAddress(), context.getNowNanos());
+      }
+    }
+
     /** Subscribes again on this connection, so that the comparison applies to what follows. */
     private void skipRemovedEntry(ChainlogException refusal) {
       try {
@@ -589,7 +615,7 @@ public final class LogSubscription extends PendingOperation implements Subscript
       }
       if (CompactedOffsetMessage.findMessage(refusal) != null) {
         relativeStart = null;
-        lastResponseNanos = context.getNowNanos();
+        lastResponseNanos = context.operations.getRunningNanos();
         failureCount = 0;
       }
       StartPosition start = relativeStart;

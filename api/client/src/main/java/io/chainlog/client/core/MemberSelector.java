@@ -108,6 +108,15 @@ final class MemberSelector {
     return null;
   }
 
+  /** Avoids a member that works only if another follower is left, so that the head stays free. */
+  void recordSlowDelivery(String address, long nowNanos) {
+    if (findPreferredMember(
+            other -> !other.equals(address) && !other.equals(log.getHeadAddress()), nowNanos)
+        != null) {
+      recordFailure(address, nowNanos);
+    }
+  }
+
   void recordFailure(String address, long nowNanos) {
     penalties.keySet().retainAll(log.getAddresses());
     Penalty previous = penalties.get(address);

@@ -23,6 +23,9 @@ final class OperationScheduler {
   private long timerDeadlineNanos;
   private long timerGeneration;
 
+  /** The sum of the times by which earlier sweeps were late. */
+  private long lateNanos;
+
   OperationScheduler(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
@@ -64,14 +67,24 @@ final class OperationScheduler {
     }
   }
 
+  /**
+   * Returns the time of a clock that stops while a sweep is overdue. The thread is paused or busy
+   * then, and responses may wait unread in its sockets.
+   */
+  long getRunningNanos() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    return nowNanos - lateNanos - computeOverdueNanos(nowNanos);
+  }
+
   void sweepOperations() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    lateNanos += computeOverdueNanos(nowNanos);
     isTimerSet = false;
     timerGeneration++;
     List<PendingOperation> dueOperations = operations;
     operations = new ArrayList<>(dueOperations.size());
     minDelayNanos =
         Math.max(MIN_SWEEP_DELAY_NANOS, dueOperations.size() * SWEEP_DELAY_NANOS_PER_OPERATION);
-    long nowNanos = scheduler.getMonotonicNanos();
     for (PendingOperation operation : dueOperations) {
       operation.isListed = false;
       runOperation(operation, nowNanos);
@@ -79,6 +92,10 @@ final class OperationScheduler {
     if (operations.isEmpty()) {
       minDelayNanos = MIN_SWEEP_DELAY_NANOS;
     }
+  }
+
+  private long computeOverdueNanos(long nowNanos) {
+    return isTimerSet ? Math.max(0, nowNanos - timerDeadlineNanos) : 0;
   }
 
   private void setTimer(long nowNanos, long delayNanos) {

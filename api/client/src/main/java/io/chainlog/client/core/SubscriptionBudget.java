@@ -8,6 +8,7 @@ final class SubscriptionBudget {
   private final long limitBytes;
   private int subscriptionCount;
   private long bufferedBytes;
+  private long listenerNanos;
 
   SubscriptionBudget(ClientOptions options) {
     maxCreditBytes = options.getSubscriptionCreditBytes();
@@ -24,6 +25,15 @@ final class SubscriptionBudget {
 
   void addBufferedBytes(long byteCountChange) {
     bufferedBytes += byteCountChange;
+  }
+
+  void addListenerNanos(long durationNanos) {
+    listenerNanos += durationNanos;
+  }
+
+  /** Returns the total time in listeners, each of which delays all subscriptions of the thread. */
+  long getListenerNanos() {
+    return listenerNanos;
   }
 
   /** Divides half of the limit. The rest is for last batches, which may exceed their credit. */

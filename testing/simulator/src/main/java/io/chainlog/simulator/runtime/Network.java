@@ -38,9 +38,6 @@ public final class Network {
   /** The message that opens a connection, in both directions. */
   public static final String SYN = "syn";
 
-  /** A socket accepts this many unsent bytes before its process notices a backlog. */
-  static final int KERNEL_UNSENT_BYTES = 512 << 10;
-
   private final EventLoop loop;
   private final Map<String, SharedLink> uplinks = new HashMap<>();
   private final Map<String, SharedLink> downlinks = new HashMap<>();
