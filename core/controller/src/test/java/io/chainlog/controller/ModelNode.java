@@ -481,6 +481,7 @@ final class ModelNode implements PollConnection {
         supportedVersions,
         stoppedIncarnations,
         utilization,
-        PeerNoise.NONE);
+        PeerNoise.NONE,
+        /* diskBacklogMs= */ 0);
   }
 }

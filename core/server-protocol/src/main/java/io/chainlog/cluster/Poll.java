@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  *     whether the cluster version has sites.
  * @param stoppedIncarnations the earlier processes that were shut down, and of which this directory
  *     has every synced write; see {@link ShutdownRecord}
+ * @param diskBacklogMs how long writes have recently waited behind others, or 0 if the disk keeps
+ *     up or makes no progress
  */
 public record Poll(
     long clusterId,
@@ -53,7 +55,8 @@ public record Poll(
     VersionRange supportedVersions,
     List<Long> stoppedIncarnations,
     @SinceVersion(ClusterVersion.RELEASE_1_2) NodeUtilization utilization,
-    @SinceVersion(ClusterVersion.RELEASE_1_3) PeerNoise noise) {
+    @SinceVersion(ClusterVersion.RELEASE_1_3) PeerNoise noise,
+    @SinceVersion(ClusterVersion.RELEASE_1_3) int diskBacklogMs) {
   /** The part of {@code freeDiskBytes} that a node keeps for appends in flight and compaction. */
   public static final long RESERVED_DISK_BYTES = 1L << 30;
 
@@ -82,7 +85,8 @@ public record Poll(
         supportedVersions,
         stoppedIncarnations,
         utilization,
-        noise);
+        noise,
+        diskBacklogMs);
   }
 
   /** Returns whether {@code process} has ended, and the sender has all that it acknowledged. */

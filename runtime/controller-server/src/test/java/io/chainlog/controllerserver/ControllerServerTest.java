@@ -166,7 +166,8 @@ class ControllerServerTest {
                   VersionRange.THIS_RELEASE,
                   List.of(),
                   NodeUtilization.UNKNOWN,
-                  PeerNoise.NONE)));
+                  PeerNoise.NONE,
+                  /* diskBacklogMs= */ 0)));
       while (true) {
         var reply = (ControlMessage.PollResponse) client.receiveMessage();
         var accepted = (PollReply.Accepted) reply.reply();

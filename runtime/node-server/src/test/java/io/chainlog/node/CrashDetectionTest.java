@@ -113,7 +113,8 @@ class CrashDetectionTest {
               VersionRange.THIS_RELEASE,
               List.of(),
               NodeUtilization.UNKNOWN,
-              PeerNoise.NONE);
+              PeerNoise.NONE,
+              /* diskBacklogMs= */ 0);
       cluster.controller.getPolls().put("peer", poll);
       cluster.controller.publishChain(List.of("head", "peer"));
       while (sockets.size() < 3) {

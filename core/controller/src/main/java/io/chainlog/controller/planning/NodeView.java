@@ -118,6 +118,10 @@ public record NodeView(
     return getUtilization().computePercent() >= SATURATED_PERCENT;
   }
 
+  int getDiskBacklogMs() {
+    return poll == null || !isLive() ? 0 : poll.diskBacklogMs();
+  }
+
   public long getFreeDiskBytes() {
     return poll == null ? 0 : poll.freeDiskBytes();
   }
@@ -160,9 +164,12 @@ public record NodeView(
     return isAvailable() && !isSlow();
   }
 
-  /** Returns whether it has also run long enough that it is unlikely to fail again. */
+  /**
+   * Returns whether it has also run long enough that it is unlikely to fail again, and its disk
+   * keeps up.
+   */
   public boolean isSteady() {
-    return acceptsPlannedRole() && uptimeMs >= Timeouts.BALANCE_MS;
+    return acceptsPlannedRole() && uptimeMs >= Timeouts.BALANCE_MS && getDiskBacklogMs() == 0;
   }
 
   public boolean acceptsHeadRole() {

@@ -24,7 +24,10 @@ final class StallRule {
       // The head polls, but has not learned the epoch.
       return view.isBusy() ? view.epochAgeMs() : 0;
     }
-    return report.activity().stallMs();
+    // An entry may wait for a backlog in the head, and then for one in a follower.
+    int backlogMs =
+        members.stream().mapToInt(member -> member.node().getDiskBacklogMs()).max().orElse(0);
+    return Math.max(0, report.activity().stallMs() - 2L * backlogMs);
   }
 
   /** Returns the likely culprits of a stall, or none if all members are equally stalled. */

@@ -49,6 +49,7 @@ public final class ClusterObserver {
   private final NodeLoads loads;
   private final LoadTracker loadTracker;
   private final SiteOutages siteOutages;
+  private final DiskOverload diskOverload;
   private NodeHealthIndex healthIndex = new NodeHealthIndex(List.of(), List.of());
 
   private Set<String> unreachedNodeIds = Set.of();
@@ -67,6 +68,7 @@ public final class ClusterObserver {
     loads = new NodeLoads(state.getLogs());
     loadTracker = new LoadTracker(loads);
     siteOutages = new SiteOutages(state, registry);
+    diskOverload = new DiskOverload(registry);
     siteOutages.updateSites(nowMs);
 
     state.getLogs().forEach(log -> logTimers.put(log.chain().logId(), new LogTimers(log, nowMs)));
@@ -229,7 +231,7 @@ public final class ClusterObserver {
     NodeHealth health = healthIndex.getHealth(nodeId, siteOutages.isAwaited(node, nowMs));
     return new NodeView(
         node,
-        session == null ? null : session.getPoll(),
+        session == null ? null : diskOverload.filterPoll(session.getPoll(), nowMs),
         session != null && session.isDisconnected(),
         registry.measureTimeSinceLastPollMs(session, nowMs),
         session == null ? 0 : nowMs - session.getLiveSinceMs(),

@@ -403,7 +403,8 @@ class LogPlannerTest {
             VersionRange.THIS_RELEASE,
             List.of(),
             NodeUtilization.UNKNOWN,
-            PeerNoise.NONE);
+            PeerNoise.NONE,
+            /* diskBacklogMs= */ 0);
     var node =
         new NodeView(
             NodeRecord.createNode(descriptor).withDraining(condition == Condition.DRAINING),

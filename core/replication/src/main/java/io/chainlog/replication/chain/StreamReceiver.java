@@ -138,8 +138,11 @@ final class StreamReceiver {
    * A later epoch alone proves nothing, because the target's is only the last one that was sent.
    */
   private boolean hasSynced(LogPosition position) {
-    LogPosition durable = log.getDurablePosition();
-    return durable.epoch() >= position.epoch() && durable.offset() >= position.offset();
+    // A disk with a backlog would lag for as long as the chain is faster without it. The controller
+    // knows whether the members' disks are any better.
+    LogPosition reached =
+        services.diskBacklog().getBacklogMs() > 0 ? log.getEndPosition() : log.getDurablePosition();
+    return reached.epoch() >= position.epoch() && reached.offset() >= position.offset();
   }
 
   private EpochHistory.Term findRequestedTerm() {
@@ -258,8 +261,8 @@ final class StreamReceiver {
 
   private boolean isBacklogged() {
     if (learner) {
-      return services.store().getUnsyncedBytes()
-          > services.memoryLimits().getLearnerUnsyncedBytes();
+      return services.store().getUnsyncedBytes() > services.memoryLimits().getLearnerUnsyncedBytes()
+          || services.yieldsDisk().getAsBoolean();
     }
     // Entries after this epoch's marker commit without any further record. So every log progresses,
     // and chains that pass through the same nodes in opposite orders cannot deadlock.

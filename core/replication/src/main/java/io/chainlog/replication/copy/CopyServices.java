@@ -12,6 +12,7 @@ import io.chainlog.replication.destruction.DataDestroyer;
 import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.NodeStore;
+import java.util.function.BooleanSupplier;
 
 /** The collaborators of one replica's copy. */
 public record CopyServices(
@@ -27,5 +28,6 @@ public record CopyServices(
     DataDestroyer destroyer,
     MemoryLimits memoryLimits,
     BulkPacer bulkPacer,
+    BooleanSupplier yieldsDisk,
     RequestIdExchange requestIds,
     long copyDeadlineNanos) {}

@@ -166,7 +166,7 @@ public final class RangeCopier {
             && listRestrictedRanges(configuration).isEmpty();
     ticksWithoutSource = hasNoSource ? ticksWithoutSource + 1 : 0;
     sources.refreshSources(configuration, selectedRanges.isEmpty());
-    if (!services.store().isDiskFull()) {
+    if (mayWriteCopies()) {
       assignStreams();
     }
   }
@@ -392,6 +392,10 @@ public final class RangeCopier {
     }
   }
 
+  private boolean mayWriteCopies() {
+    return !services.store().isDiskFull() && !services.yieldsDisk().getAsBoolean();
+  }
+
   private long computeLimitWaitNanos() {
     return limiter.computeWaitNanos(
         services.table().getCopyLimitBytesPerSecond(), services.scheduler().getMonotonicNanos());
@@ -399,7 +403,7 @@ public final class RangeCopier {
 
   private void scheduleFetch(CopyStream stream) {
     long waitNanos = computeLimitWaitNanos();
-    if (!streams.contains(stream) || stream.countEntries() <= 0 || services.store().isDiskFull()) {
+    if (!streams.contains(stream) || stream.countEntries() <= 0 || !mayWriteCopies()) {
       closeStream(stream);
     } else if (waitNanos > 0) {
       // The limit may change during the wait.

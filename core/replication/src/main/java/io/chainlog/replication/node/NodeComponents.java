@@ -1,9 +1,11 @@
 package io.chainlog.replication.node;
 
+import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.PeerMessage;
+import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.archive.ArchiveSource;
 import io.chainlog.cluster.memory.MemoryPool;
 import io.chainlog.cluster.peer.PeerHandshake.Purpose;
@@ -18,6 +20,7 @@ import io.chainlog.replication.append.SealPacer;
 import io.chainlog.replication.chain.SharedLeases;
 import io.chainlog.replication.copy.BulkPacer;
 import io.chainlog.replication.destruction.DataDestroyer;
+import io.chainlog.replication.health.DiskBacklog;
 import io.chainlog.replication.health.PeerHealthMonitor;
 import io.chainlog.replication.metrics.NodeLatencies;
 import io.chainlog.replication.schedule.FollowerBudget;
@@ -44,6 +47,7 @@ final class NodeComponents implements PeerMessenger {
   private final MemoryPool readAheadBudget;
   private final SubscriptionLimit subscriptionLimit;
   private final PeerHealthMonitor health;
+  private final DiskBacklog diskBacklog;
   private final SharedLeases sharedLeases;
   private final SealPacer sealPacer;
   private final BulkPacer bulkPacer;
@@ -81,6 +85,7 @@ final class NodeComponents implements PeerMessenger {
             scheduler,
             new MonitorEnvironment(),
             environment.getMinimumFailureTimeoutNanos());
+    this.diskBacklog = new DiskBacklog(store, scheduler.getMonotonicNanos());
     this.sharedLeases =
         new SharedLeases(this, scheduler, health, store::isDiskFull, this::isFinalized);
     this.sealPacer = new SealPacer(scheduler, environment.getRoundIntervalNanos());
@@ -161,6 +166,29 @@ final class NodeComponents implements PeerMessenger {
 
   PeerHealthMonitor getHealth() {
     return health;
+  }
+
+  DiskBacklog getDiskBacklog() {
+    return diskBacklog;
+  }
+
+  /**
+   * Returns whether the replica of {@code logId} is a learner of a full chain, and must leave a
+   * saturated disk to this node's members, for which clients wait.
+   */
+  boolean mustYieldDisk(int logId) {
+    if (!diskBacklog.isSaturated()) {
+      return false;
+    }
+    ChainConfiguration chain = table.findChain(logId);
+    TopicDescriptor topic = table.findTopicOfLog(logId);
+    return chain != null
+        && topic != null
+        && chain.learners().contains(identity)
+        && chain.members().size() >= topic.chainLength()
+        && store.getLogs().stream()
+            .map(log -> table.findChain(log.getLogId()))
+            .anyMatch(other -> other != null && other.findMemberIndex(identity) >= 0);
   }
 
   SharedLeases getSharedLeases() {

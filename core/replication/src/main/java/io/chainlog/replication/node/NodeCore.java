@@ -244,6 +244,7 @@ public final class NodeCore {
     if (!syncInFlight && store.isWriterBusy()) {
       syncInFlight = true;
       syncStartNanos = scheduler.getMonotonicNanos();
+      components.getDiskBacklog().recordSyncStart();
     }
   }
 
@@ -402,7 +403,10 @@ public final class NodeCore {
             : NodeUtilization.UNKNOWN,
         getTable().getClusterVersion() >= ClusterVersion.RELEASE_1_3
             ? components.getHealth().computeNoise()
-            : PeerNoise.NONE);
+            : PeerNoise.NONE,
+        getTable().getClusterVersion() >= ClusterVersion.RELEASE_1_3
+            ? components.getDiskBacklog().getBacklogMs()
+            : 0);
   }
 
   private void recordSync() {
@@ -418,6 +422,12 @@ public final class NodeCore {
 
   private void handleTick() {
     components.getBulkPacer().handleTick();
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (components
+        .getDiskBacklog()
+        .updateBacklog(syncInFlight ? nowNanos - syncStartNanos : 0, nowNanos)) {
+      poller.requestUrgentPoll();
+    }
     spreadReplicaTicks();
     // A joining node, a reused topic name and a raised retention limit wait for this report.
     if (catalogKeeper.detectSync()) {

@@ -59,6 +59,8 @@ final class ReplicaParts {
             node.getHealth(),
             node.getDestroyer(),
             node.getFollowerBudget(),
+            node.getDiskBacklog(),
+            () -> node.mustYieldDisk(log.getLogId()),
             node.getMemoryLimits(),
             new HeadTerm(),
             node.getSharedLeases(),
@@ -122,6 +124,7 @@ final class ReplicaParts {
             node.getDestroyer(),
             node.getMemoryLimits(),
             node.getBulkPacer(),
+            chainServices.yieldsDisk(),
             requestIds,
             node.getCopyDeadlineNanos()));
   }

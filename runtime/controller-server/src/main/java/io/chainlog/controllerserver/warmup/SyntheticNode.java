@@ -76,7 +76,8 @@ public final class SyntheticNode {
         VersionRange.THIS_RELEASE,
         List.of(),
         new NodeUtilization(8, 800, 6400, 20, 0),
-        PeerNoise.NONE);
+        PeerNoise.NONE,
+        /* diskBacklogMs= */ 0);
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */

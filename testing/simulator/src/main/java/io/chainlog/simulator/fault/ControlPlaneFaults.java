@@ -131,7 +131,8 @@ final class ControlPlaneFaults {
             VersionRange.THIS_RELEASE,
             List.of(),
             NodeUtilization.UNKNOWN,
-            PeerNoise.NONE);
+            PeerNoise.NONE,
+            /* diskBacklogMs= */ 0);
     cluster
         .getConsensus()
         .getLeader()

@@ -1,0 +1,100 @@
+package io.chainlog.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.simulator.cluster.CostModel;
+import io.chainlog.simulator.cluster.DiskThrottle;
+import io.chainlog.simulator.cluster.SimulatedCluster;
+import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.workload.Fleet;
+import io.chainlog.storage.StorageOptions;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Eight uneven logs with standbys on 12 nodes, at 1.5 times the rate that capped disks carry. */
+class DiskOverloadScenarioTest extends Scenario {
+  private static final int CAP_BYTES_PER_SECOND = 3 << 20;
+  private static final int PAYLOAD_BYTES = 8_000;
+  private static final int CAPACITY_PER_SECOND = 12 * CAP_BYTES_PER_SECOND / 3 / PAYLOAD_BYTES;
+  private static final int APPENDS_PER_SECOND = CAPACITY_PER_SECOND * 3 / 2;
+
+  /** The devices take these logs in turn. */
+  private static final String LOG_INDEXES = "01234567012345670120";
+
+  private Fleet fleet;
+
+  @RepeatedTest(2)
+  void keepsAllMembersAndUsesTheDisks() {
+    startFleet();
+    List<List<String>> holders = listHolders();
+    cluster.getNodes().forEach(DiskOverloadScenarioTest::capDisk);
+
+    Fleet.Period period = fleet.runLoad(APPENDS_PER_SECOND, 6_000);
+
+    assertThat(period.epochCount()).as("epochs").isZero();
+    assertThat(period.acknowledgedCount()).isGreaterThan(6L * CAPACITY_PER_SECOND * 8 / 10);
+    cluster.getNodes().forEach(SimulatedNode::restoreDisk);
+    assertThat(fleet.runLoad(100, 5_000).epochCount()).as("epochs afterwards").isZero();
+    assertThat(listHolders()).isEqualTo(holders);
+    assertRecovery();
+  }
+
+  @RepeatedTest(1)
+  void removesTheOnlyCappedDisk() {
+    startFleet();
+    SimulatedNode capped = getMembers().get(1);
+    capDisk(capped);
+
+    assertThat(fleet.runLoad(APPENDS_PER_SECOND, 1_500).maxWaitMs()).isLessThan(400);
+    assertThat(getMembers()).doesNotContain(capped);
+  }
+
+  @RepeatedTest(1)
+  void removesAStalledDiskAndACrashedNodeDuringTheOverload() {
+    startFleet();
+    cluster.getNodes().forEach(DiskOverloadScenarioTest::capDisk);
+    fleet.runLoad(APPENDS_PER_SECOND, 2_000);
+    SimulatedNode stalled = getMembers().get(1);
+    stalled.stallDisk();
+    SimulatedNode crashed =
+        cluster.getMembers(cluster.getChains().getLast()).stream()
+            .filter(node -> !getMembers().contains(node))
+            .findFirst()
+            .orElseThrow();
+    crashed.crashProcess();
+
+    fleet.runLoad(APPENDS_PER_SECOND, 100);
+    assertThat(cluster.getMembers(cluster.getChains().getLast())).doesNotContain(crashed);
+    fleet.runLoad(APPENDS_PER_SECOND, 7_000);
+    assertThat(getMembers()).doesNotContain(stalled);
+    assertRecovery();
+  }
+
+  private static void capDisk(SimulatedNode node) {
+    node.setDiskThrottle(new DiskThrottle(CAP_BYTES_PER_SECOND, CAP_BYTES_PER_SECOND / 2, 100));
+  }
+
+  private List<List<String>> listHolders() {
+    return cluster.getChains().stream().map(ChainConfiguration::holders).toList();
+  }
+
+  private void startFleet() {
+    cluster = new SimulatedCluster(loop, new ClusterShape(12, 3, 8, 3, 2, 1_500_000, 8_000_000));
+    cluster.setCostModel(CostModel.createMeasuredCosts(6));
+    cluster.setStorageOptions(
+        new StorageOptions(16 << 20, 2_000, 4 << 20, 350_000, 16 << 20, 1 << 20, 512 << 10));
+    startCluster();
+    fleet =
+        new Fleet(cluster, 800, index -> LOG_INDEXES.charAt(index % LOG_INDEXES.length()) - '0');
+    while (cluster.getChains().stream().anyMatch(chain -> chain.learners().isEmpty())) {
+      assertThat(loop.getNowNanos())
+          .as("time until all logs have standbys")
+          .isLessThan(60_000_000_000L);
+      fleet.runLoad(1_500, 1_000);
+    }
+    fleet.runLoad(1_500, 2_000);
+    fleet.setPayloadBytes(PAYLOAD_BYTES);
+  }
+}
