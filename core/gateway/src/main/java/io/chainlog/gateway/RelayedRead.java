@@ -128,9 +128,10 @@ final class RelayedRead implements Consumer<Response> {
     deviceCreditBytes += byteCount;
   }
 
+  /** Credit that is held back is missing in flight, and so lowers the rate of each round trip. */
   boolean needsCredit() {
     long targetBytes = Math.min(deviceCreditBytes, MAX_MEMBER_CREDIT_BYTES);
-    return isSent() && targetBytes > 0 && memberCreditBytes <= targetBytes / 2;
+    return isSent() && targetBytes > 0 && memberCreditBytes <= targetBytes * 7 / 8;
   }
 
   /** Returns whether it has used all its credit, or has lost entries that it must read again. */

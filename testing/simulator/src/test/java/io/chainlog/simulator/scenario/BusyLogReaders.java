@@ -94,7 +94,7 @@ final class BusyLogReaders {
   }
 
   private ClientMachine createMachine(String name) {
-    return new ClientMachine(cluster, name, /* usesGateways= */ false, options -> options);
+    return new ClientMachine(cluster, name, /* usesGateways= */ true, options -> options);
   }
 
   private long computeAgeNanos(long requestId) {

@@ -9,10 +9,9 @@ import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.storage.StorageOptions;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 
-/** Three tailing readers of a log of 27 MB/s, with round trips of 6 to 12 ms and a standby. */
+/** Three tailing readers of a log of 27 MB/s, with round trips of 6 to 20 ms and a standby. */
 class DeliveryScenarioTest extends Scenario {
   private static final int REPETITION_COUNT = 3;
   private static final long LOG_BYTES_PER_SECOND = 27_000_000;
@@ -23,12 +22,69 @@ class DeliveryScenarioTest extends Scenario {
 
   private BusyLogReaders load;
 
-  @BeforeEach
-  void startReaders() {
-    cluster = new SimulatedCluster(loop, new ClusterShape(4, 3, 1, 3, 2, 3_000_000, 1_000_000));
+  @RepeatedTest(REPETITION_COUNT)
+  void keepsTheMemberOfAReaderThatPausesRepeatedly() {
+    startReaders(3_000_000, 0);
+    List<String> earlierNodes = List.copyOf(subscribedNodes);
+
+    for (int pause = 0; pause < 3; pause++) {
+      load.getReaders()
+          .forEach(reader -> reader.machine.pauseProcess(EventLoop.convertMillis(600)));
+      runFor(900);
+    }
+
+    assertThat(subscribedNodes).isEqualTo(earlierNodes);
+    assertThat(load.getMaxDeliveryMs()).isLessThan(700);
+    assertThat(load.getMaxAppendMs()).isLessThan(50);
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void leavesAMemberThatDeliversBelowTheRateOfTheLog() {
+    startReaders(3_000_000, 0);
+    String slowNode = subscribedNodes.getLast();
+
+    network.delayMessages(
+        (from, to, _) -> from.equals(slowNode) && to.startsWith("reader"),
+        EventLoop.convertMillis(250));
+    runFor(3000);
+
+    assertThat(load.getMaxDeliveryMs()).isLessThan(1000);
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void delaysReadersNoMoreThanAppendsWhenTheHeadFreezes() {
+    startReaders(3_000_000, 0);
+    nodeA.pauseProcess();
+
+    assertDeliveryFollowsAppends();
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void delaysReadersNoMoreThanAppendsWhenTheirMemberLosesPower() {
+    startReaders(3_000_000, 0);
+    cluster.getNode(subscribedNodes.getLast()).losePower();
+
+    assertDeliveryFollowsAppends();
+  }
+
+  @RepeatedTest(REPETITION_COUNT)
+  void catchesUpThroughAGatewayAtTwiceTheRateOfTheLog() {
+    startReaders(5_000_000, 3);
+
+    load.getReaders().forEach(reader -> reader.machine.pauseProcess(EventLoop.convertMillis(1000)));
+    runFor(1900);
+
+    assertThat(load.getMaxLagMs()).isLessThan(150);
+  }
+
+  private void startReaders(long latencyNanos, int gatewayCount) {
+    cluster = new SimulatedCluster(loop, new ClusterShape(4, 3, 1, 3, 2, latencyNanos, 1_000_000));
     cluster.setStorageOptions(
         new StorageOptions(16 << 20, 2_000, 16 << 20, 350_000, 16 << 20, 1 << 20, 512 << 10));
     startCluster();
+    for (int index = 0; index < gatewayCount; index++) {
+      cluster.addGateway();
+    }
     runFor(3000);
     cluster
         .getNodes()
@@ -46,47 +102,6 @@ class DeliveryScenarioTest extends Scenario {
     }
     runFor(700);
     load.resetLatencies();
-  }
-
-  @RepeatedTest(REPETITION_COUNT)
-  void keepsTheMemberOfAReaderThatPausesRepeatedly() {
-    List<String> earlierNodes = List.copyOf(subscribedNodes);
-
-    for (int pause = 0; pause < 3; pause++) {
-      load.getReaders()
-          .forEach(reader -> reader.machine.pauseProcess(EventLoop.convertMillis(600)));
-      runFor(900);
-    }
-
-    assertThat(subscribedNodes).isEqualTo(earlierNodes);
-    assertThat(load.getMaxDeliveryMs()).isLessThan(700);
-    assertThat(load.getMaxAppendMs()).isLessThan(50);
-  }
-
-  @RepeatedTest(REPETITION_COUNT)
-  void leavesAMemberThatDeliversBelowTheRateOfTheLog() {
-    String slowNode = subscribedNodes.getLast();
-
-    network.delayMessages(
-        (from, to, _) -> from.equals(slowNode) && to.startsWith("reader"),
-        EventLoop.convertMillis(250));
-    runFor(3000);
-
-    assertThat(load.getMaxDeliveryMs()).isLessThan(1000);
-  }
-
-  @RepeatedTest(REPETITION_COUNT)
-  void delaysReadersNoMoreThanAppendsWhenTheHeadFreezes() {
-    nodeA.pauseProcess();
-
-    assertDeliveryFollowsAppends();
-  }
-
-  @RepeatedTest(REPETITION_COUNT)
-  void delaysReadersNoMoreThanAppendsWhenTheirMemberLosesPower() {
-    cluster.getNode(subscribedNodes.getLast()).losePower();
-
-    assertDeliveryFollowsAppends();
   }
 
   private void assertDeliveryFollowsAppends() {
