@@ -142,6 +142,8 @@ public final class SimulatedWorkload {
       }
     } else if (choice < 99) {
       device.resubmitAppend();
+    } else if (loop.drawChance(0.2)) {
+      loop.drawElement(machines).pauseProcess(loop.drawLogUniform(1_000_000, 1_000_000_000));
     } else {
       loop.drawElement(machines).resetRandomConnection();
     }
