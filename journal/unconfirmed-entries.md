@@ -37,4 +37,14 @@ Where the evidence is missing, acknowledged entries above the known commit offse
 cluster version 5 no terms are recorded, so that applies to every survivor that has missed an active epoch.
 `UnconfirmedEntryScenarioTest.keepsTheLastAcknowledgedEntryIfOnlyTheHeadOutlastsTheControllers` is the expected failure, `last-entries-of-sole-survivor`. Its disks equal those of a run in which that entry was replaced.
 
+Two intact members do not help if the third and the standby are lost: if the third was the tail, both survivors may have synced an entry that it never got, and it may have continued with the standby.
+These ways to narrow that were examined by reading, and none was built:
+
+| Option | Assessment |
+| --- | --- |
+| Store that a replica was the tail, and confirm all that a surviving tail holds | Members forward before they sync. After a power loss and `log resume` without the tail, the others can have replaced such an entry, and the catalog does not always record that command. It would serve an entry that never committed. |
+| Sync a catalog before an epoch that lacks two former members | Most catalogs would then prove that no such chain has run. But that failover would wait for half of the nodes, and for ever while they are down. |
+| Write the commit offset with the next round of any log | It shortens the interval from 250 ms to one round only on a busy node, for one more record with each batch of a slow log. |
+| Sync the commit offset as soon as the disk is idle | The next append can wait behind that sync, and a crash directly after the acknowledgement still precedes it. |
+
 The request ids of hidden entries stay in the client index. They count for a client's highest id, and once the entries are trimmed, a retry gets `REQUEST_EXPIRED`.
