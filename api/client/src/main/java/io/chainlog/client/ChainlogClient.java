@@ -251,7 +251,7 @@ public final class ChainlogClient implements AutoCloseable {
     return handle.callCore(core -> core.findOffsetBySize(log, byteCount));
   }
 
-  /** Returns one page of the log's client index. For the archiver; not a supported API. */
+  /** Returns one page of the log's client index. For internal use; not a supported API. */
   public CompletableFuture<Response.RequestIdPage> listRequestIds(
       LogName log, long endOffset, boolean exact, byte[] resumeKey) {
     return handle.callCore(core -> core.listRequestIds(log, endOffset, exact, resumeKey));

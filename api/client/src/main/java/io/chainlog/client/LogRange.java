@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /**
  * A log holds the offsets from {@code startOffset} to {@code latestOffset} (exclusive), except its
  * {@code gaps}, which are in ascending order. Only an accepted data loss or a compaction leaves
- * one. {@code trimmedGaps} are the lost ends in its trimmed or compacted part.
+ * one. {@code trimmedGaps} are the accepted losses in its trimmed or compacted part.
  */
 public record LogRange(
     long startOffset, long latestOffset, List<LogGap> gaps, List<LogGap> trimmedGaps) {

@@ -86,7 +86,7 @@ public sealed interface Response {
 
   /**
    * The log holds the offsets from {@code startOffset} to {@code latestOffset} (exclusive), except
-   * {@code gaps}. {@code trimmedGaps} are the lost ends in its trimmed or compacted part.
+   * {@code gaps}. {@code trimmedGaps} are the accepted losses in its trimmed or compacted part.
    */
   record OffsetRange(
       int correlationId,

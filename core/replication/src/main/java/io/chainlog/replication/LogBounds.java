@@ -141,34 +141,46 @@ public final class LogBounds {
       gaps.add(new LogGap(range.fromOffset(), range.toOffset(), LogGap.Kind.END));
     }
     for (OffsetRange range : OffsetRanges.subtractRanges(ranges, skippedRanges)) {
-      gaps.add(
-          new LogGap(
-              range.fromOffset(),
-              range.toOffset(),
-              hasLostIds(range) ? LogGap.Kind.ENTRIES_AND_IDS : LogGap.Kind.ENTRIES));
+      gaps.add(createLostRangeGap(range));
     }
     gaps.sort(Comparator.comparingLong(LogGap::fromOffset));
     return gaps;
   }
 
-  /** Returns the lost ends below the start offset. A later member has never stored their gaps. */
+  /** Returns the accepted losses below the start offset. A later member has never stored them. */
   private List<LogGap> listTrimmedGaps() {
     List<Catalog.AcceptedLoss> losses = table.listLosses(log.getLogId());
-    List<OffsetRange> ranges = List.of();
+    if (losses.isEmpty()) {
+      return List.of();
+    }
+    List<OffsetRange> lostEnds = List.of();
+    List<OffsetRange> lostRanges = List.of();
     for (Catalog.AcceptedLoss loss : losses) {
+      lostRanges = OffsetRanges.mergeRanges(lostRanges, loss.ranges());
       // A loss that resumes in its own epoch extends a lost end, or gives up only request ids.
       if (loss.ranges().isEmpty() && losses.stream().anyMatch(other -> isLostEndOf(other, loss))) {
-        ranges =
-            OffsetRanges.mergeRanges(
-                ranges,
-                OffsetRanges.createRanges(
-                    Math.max(loss.resumePosition().offset(), getFirstOffset()),
-                    Math.min(loss.gapEndOffset(), getStartOffset())));
+        lostEnds = OffsetRanges.mergeRanges(lostEnds, loss.listRangesWithLostIds());
       }
     }
-    return ranges.stream()
-        .map(range -> new LogGap(range.fromOffset(), range.toOffset(), LogGap.Kind.END))
-        .toList();
+    List<OffsetRange> trimmedRanges = OffsetRanges.createRanges(getFirstOffset(), getStartOffset());
+    var gaps = new ArrayList<LogGap>();
+    for (OffsetRange range : OffsetRanges.intersectRanges(lostEnds, trimmedRanges)) {
+      gaps.add(new LogGap(range.fromOffset(), range.toOffset(), LogGap.Kind.END));
+    }
+    for (OffsetRange range :
+        OffsetRanges.intersectRanges(
+            OffsetRanges.subtractRanges(lostRanges, lostEnds), trimmedRanges)) {
+      gaps.add(createLostRangeGap(range));
+    }
+    gaps.sort(Comparator.comparingLong(LogGap::fromOffset));
+    return gaps;
+  }
+
+  private LogGap createLostRangeGap(OffsetRange range) {
+    return new LogGap(
+        range.fromOffset(),
+        range.toOffset(),
+        hasLostIds(range) ? LogGap.Kind.ENTRIES_AND_IDS : LogGap.Kind.ENTRIES);
   }
 
   private static boolean isLostEndOf(Catalog.AcceptedLoss lostEnd, Catalog.AcceptedLoss loss) {

@@ -146,6 +146,41 @@ final class CheckpointListingIT {
   }
 
   @Test
+  void listsLostCheckpointInATopicOfOneLogAlsoAfterATrim() throws IOException {
+    cli.runCommand("topic create single --logs 1 --chain-length 1 --min-chain-length 1")
+        .assertSuccess();
+    var store = new CheckpointStore(client, "single");
+    var lostId = new CheckpointId("billing", LOG);
+    store.saveRecord(lostId, ReadPosition.ofOffset(2), "lost-offset").join();
+    // The start writes the request ids to the client index, before it admits an append.
+    node.stopProcess();
+    node.startProcess();
+    store.saveOffset("intact", LOG, 3).join();
+    node.stopProcess();
+    Clusters.corruptValue(node.getDataDirectory(), "lost-offset");
+    node.startProcess();
+    Clusters.createWait("the acceptance of the loss")
+        .untilAsserted(
+            () -> {
+              var _ = cli.runCommand("read --topic single --log 0 --timeout 1s");
+              cli.runCommand("log accept-data-loss --topic single --log 0 --lost-entries 1 --yes")
+                  .assertSuccess();
+            });
+    cluster.waitUntilWhole(Clusters.TIMEOUT);
+
+    assertThat(store.listStatuses().join())
+        .hasSize(2)
+        .hasEntrySatisfying(lostId, status -> assertThat(status.isLost()).isTrue());
+
+    cli.runCommand("log trim --topic single --log 0 --before 1 --yes").assertSuccess();
+    Clusters.createWait("the trim")
+        .until(() -> client.getOffsetRange(new LogName("single", 0)).join().startOffset() == 1);
+    assertThat(store.listStatuses().join())
+        .hasSize(2)
+        .hasEntrySatisfying(lostId, status -> assertThat(status.isLost()).isTrue());
+  }
+
+  @Test
   void listsGroupsWhoseMembershipsExceedTheHeap() {
     for (int index = 0; index < 200; index++) {
       writeMembership("large-" + index, "A".repeat(1_000_000));

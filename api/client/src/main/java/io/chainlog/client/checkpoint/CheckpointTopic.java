@@ -179,7 +179,7 @@ public final class CheckpointTopic {
   /**
    * Returns the values of the selected registers by client id. A value is empty if it is
    * {@linkplain #isValueLost lost}. A register is omitted if neither a value nor its registration
-   * is left.
+   * is left, or in a topic of one log none of its request ids.
    */
   public <V> CompletableFuture<Map<String, Optional<V>>> readRegisters(RegisterScan<V> scan) {
     return client

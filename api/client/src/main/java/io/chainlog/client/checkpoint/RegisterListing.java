@@ -12,7 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * One listing of registers, which agrees with {@link CheckpointTopic#readRegister} after a data
  * loss. A register whose newest value is lost has either a former value in a log with a lost range,
- * or only its registration, because compaction copies no former value.
+ * or only its registration, because compaction copies no former value. In a topic of one log, the
+ * client index stands in for the registry.
  */
 final class RegisterListing<V> {
   private final ChainlogClient client;
@@ -38,7 +39,7 @@ final class RegisterListing<V> {
         .thenCompose(unused -> client.getLogCount(registryLog.topic()))
         .thenCompose(
             logCount ->
-                logCount == 1 ? CompletableFuture.allOf() : addRegistrations(logIndexes, logCount))
+                logCount == 1 ? addIndexedRegisters() : addRegistrations(logIndexes, logCount))
         .thenApply(unused -> values);
   }
 
@@ -83,6 +84,16 @@ final class RegisterListing<V> {
               return Futures.mapConcurrently(
                   List.copyOf(registry.getRows().keySet()), this::reloadValue);
             })
+        .thenAccept(unused -> {});
+  }
+
+  private CompletableFuture<Void> addIndexedRegisters() {
+    return new ClientIdListing(
+            client,
+            registryLog,
+            clientId -> !values.containsKey(clientId) && scan.filter.test(clientId))
+        .listIdsOfLostRanges()
+        .thenCompose(clientIds -> lookUpRegisters(clientIds))
         .thenAccept(unused -> {});
   }
 

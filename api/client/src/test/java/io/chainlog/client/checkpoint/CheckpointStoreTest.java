@@ -428,8 +428,9 @@ class CheckpointStoreTest {
     scanner.scanLogs("single", List.of(0));
 
     assertThat(scanner.computeLags().values()).containsExactly(998L);
+    assertThat(scanner.isComplete()).isFalse();
     assertThat(singleLogStore.listCheckpoints().get())
-        .containsExactly(new CheckpointId("intact", LOG));
+        .containsExactly(new CheckpointId("intact", LOG), new CheckpointId("lost", LOG));
     assertThat(new CheckpointCopier(client, singleLog).copyCurrentValues(0, 2).get()).isEqualTo(1);
   }
 
@@ -732,7 +733,6 @@ class CheckpointStoreTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "checkpoint-listing", message = "the listed checkpoints")
   void listsACheckpointThatLostEveryValueInATopicOfOneLog() throws Exception {
     server.changeCluster(fake -> fake.createTopic("single", 1));
     var singleLogStore = new CheckpointStore(client, "single");

@@ -277,7 +277,9 @@ public final class FakeCluster {
   private Response answerQuery(Peer peer, Request.LogRequest request, FakeLog log) {
     int id = request.correlationId();
     if (request instanceof Request.GetOffsetRange) {
-      return new Response.OffsetRange(id, log.startOffset, log.commitOffset);
+      return log.describeRange(id);
+    } else if (request instanceof Request.ListRequestIds) {
+      return new Response.RequestIdPage(id, log.encodeClientRows(), new byte[0]);
     } else if (request instanceof Request.GetHighestRequestId highest) {
       return new Response.QueryResult(id, log.findHighestRequestId(highest.clientId()));
     } else if (request instanceof Request.FindRequest find) {

@@ -3,7 +3,10 @@ package io.chainlog.client.testing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.chainlog.protocol.EntryFormat;
+import io.chainlog.protocol.LogGap;
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.protocol.Response;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,6 +57,34 @@ public final class FakeLog {
         .mapToLong(entry -> EntryFormat.getRequestId(entry, 0))
         .max()
         .orElse(-1);
+  }
+
+  Response.OffsetRange describeRange(int correlationId) {
+    List<LogGap> gaps =
+        lostOffset < 0
+            ? List.of()
+            : List.of(new LogGap(lostOffset, lostOffset + 1, LogGap.Kind.ENTRIES));
+    return lostOffset < startOffset
+        ? new Response.OffsetRange(correlationId, startOffset, commitOffset, List.of(), gaps)
+        : new Response.OffsetRange(correlationId, startOffset, commitOffset, gaps, List.of());
+  }
+
+  /** Returns a row of the client index for each entry, with only the client id filled in. */
+  byte[] encodeClientRows() {
+    var rows = new ByteArrayOutputStream();
+    for (byte[] entry : entries.subList(0, commitOffset)) {
+      byte[] clientId = EntryFormat.getClientId(entry, 0).getBytes(UTF_8);
+      int keyLength = Integer.BYTES + 3 + clientId.length + Long.BYTES;
+      rows.writeBytes(
+          ByteBuffer.allocate(2 * Character.BYTES + keyLength)
+              .putChar((char) keyLength)
+              .putInt(0)
+              .put((byte) 0)
+              .put((byte) clientId.length)
+              .put(clientId)
+              .array());
+    }
+    return rows.toByteArray();
   }
 
   public int addEntry(byte[] entry) {
