@@ -13,8 +13,6 @@ final class HeadBacklog {
   /** A backlog that commits nothing for this long is a fault. */
   private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private static final long SLOW_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   private final ClientQueueMonitor queues;
   private final TimeBalance backlogTime;
   private boolean hasNewAppend;
@@ -22,6 +20,11 @@ final class HeadBacklog {
   private long commitOffset;
   private long sampledEndOffset;
   private long sampleNanos;
+
+  /** The least that the present and the previous timed commit can have taken. */
+  private long commitWaitNanos;
+
+  private long previousCommitWaitNanos;
   private long lastInputNanos;
   private long lastEmptyNanos;
   private long stallStartNanos;
@@ -60,7 +63,9 @@ final class HeadBacklog {
     if (sample.commitOffset() >= sampledEndOffset) {
       sampledEndOffset = sample.endOffset();
       sampleNanos = nowNanos;
+      previousCommitWaitNanos = commitWaitNanos;
     }
+    commitWaitNanos = nowNanos - sampleNanos;
     if (!sample.hasHeldAppends()) {
       lastEmptyNanos = nowNanos;
     }
@@ -68,7 +73,7 @@ final class HeadBacklog {
     boolean isWaiting =
         (queues.hasBacklog(nowNanos) && nowNanos - lastInputNanos < LIFETIME_NANOS)
             || nowNanos - lastEmptyNanos >= 2 * ClientQueueMonitor.BACKLOG_NANOS
-            || nowNanos - sampleNanos >= SLOW_COMMIT_NANOS;
+            || Math.max(commitWaitNanos, previousCommitWaitNanos) >= LateClients.LATE_NANOS;
     backlogTime.recordSample(isWaiting, nowNanos);
     if (commitOffset != sample.commitOffset()) {
       retryEvidenceEndNanos = nowNanos;

@@ -13,7 +13,10 @@ import java.util.concurrent.TimeUnit;
  * clients, so servers are counted apart from devices, and one gateway without a link suffices.
  */
 final class LateClients {
-  /** The wait from which a client is late. */
+  /**
+   * The wait from which a client is late, and from which a head that causes it is busy. Only twice
+   * that counts toward {@code OVERLOADED}, because the head does not see all of its own part.
+   */
   static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** {@code OVERLOADED} needs this many late clients, or a majority of the watchers. */
@@ -155,7 +158,7 @@ final class LateClients {
   }
 
   private void recordWait(LateConnections late, Object client, long waitedNanos, long nowNanos) {
-    if (trend.isFalling() || waitedNanos >= OVERLOAD_NANOS) {
+    if (waitedNanos >= (trend.isFalling() ? 2 * LATE_NANOS : OVERLOAD_NANOS)) {
       // One round of reports must expire before it is confirmed.
       late.endTimes.put(client, nowNanos + OVERLOAD_NANOS / 2);
     }
