@@ -19,7 +19,7 @@ final class LatenessReporter {
   private static final long QUEUE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   /** A log with few clients needs more samples from each: one for this many late appends. */
-  private static final int APPENDS_PER_SAMPLE = 8;
+  private static final int APPENDS_PER_SAMPLE = 4;
 
   private static final long MIN_SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 

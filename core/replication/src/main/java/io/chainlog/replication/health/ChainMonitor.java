@@ -146,8 +146,7 @@ public final class ChainMonitor {
       ClientConnection connection, Request.ReportLateAppend report, int watcherCount) {
     long waitedNanos = TimeUnit.MILLISECONDS.toNanos(report.waitedMs());
     if (waitedNanos >= LateClients.LATE_NANOS) {
-      ForwardedStreams streams = connection.findForwardedStreams();
-      boolean isGateway = connection.isInternal() && streams != null && streams.isGatewayLink();
+      boolean isGateway = isGatewayLink(connection);
       lateClients.recordLateClient(
           connection, isGateway, watcherCount, waitedNanos, scheduler.getMonotonicNanos());
       if (!report.isQueued()) {
@@ -162,8 +161,16 @@ public final class ChainMonitor {
     }
   }
 
-  public void recordRouteQuery(Object connection) {
-    lateClients.recordRouteQuery(connection, scheduler.getMonotonicNanos());
+  /** A gateway reports its late appends. Its route queries only confirm its devices' lookups. */
+  public void recordRouteQuery(ClientConnection connection) {
+    if (!isGatewayLink(connection)) {
+      lateClients.recordRouteQuery(connection, scheduler.getMonotonicNanos());
+    }
+  }
+
+  private static boolean isGatewayLink(ClientConnection connection) {
+    ForwardedStreams streams = connection.findForwardedStreams();
+    return connection.isInternal() && streams != null && streams.isGatewayLink();
   }
 
   public boolean isBusy() {

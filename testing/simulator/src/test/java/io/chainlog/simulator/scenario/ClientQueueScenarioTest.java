@@ -12,6 +12,7 @@ import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.ClientMachine;
+import io.chainlog.simulator.workload.WireClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
-class ClientQueueScenarioTest extends Scenario {
+class ClientQueueScenarioTest extends GatewayScenario {
   private static final int LOG_COUNT = 64;
   private static final int APPENDS_PER_LOG = 16;
 
@@ -72,6 +73,21 @@ class ClientQueueScenarioTest extends Scenario {
     assertThat(results).allMatch(AppendResult::isAcknowledged);
     assertThat(listEpochs()).isEqualTo(epochs);
     assertThat(repeatedLogIds).as("logs with a series of reports").isEmpty();
+  }
+
+  @RepeatedTest(2)
+  void keepsAnIdleHeadWhileManyDevicesLookUpItsTopicAtAGateway() {
+    startChain(3);
+    startGateways(1);
+    runFor(6_000);
+
+    for (int index = 0; index < 100; index++) {
+      new WireClient(cluster, "device" + index)
+          .sendRequest(gateway.getName(), id -> new Request.GetTopic(id, Operator.TOPIC));
+      runFor(20);
+    }
+
+    assertThat(getChain().epoch()).isEqualTo(1);
   }
 
   private List<Long> listEpochs() {
