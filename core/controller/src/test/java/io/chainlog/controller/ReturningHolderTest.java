@@ -177,6 +177,20 @@ class ReturningHolderTest extends LoadFixture {
   }
 
   @Test
+  void replacesStandbyOnlyOnceItHasBeenSlowForMinutes() {
+    startLog(Labels.NONE, LOG_BYTES);
+    cluster.runFor(400_000);
+    ModelNode standby = cluster.getNode(listStandbyIds(cluster.getLog()).getFirst());
+    standby.slowness = Slowness.LASTING;
+    cluster.runFor(280_000);
+    assertThat(cluster.copiedBytes).isZero();
+
+    cluster.runFor(200_000);
+    assertThat(cluster.copiedBytes).isEqualTo(LOG_BYTES);
+    assertThat(listStandbyIds(cluster.getLog())).hasSize(1).doesNotContain(standby.id);
+  }
+
+  @Test
   void restoresDistinctRacksIfHolderStaysDown() {
     startLog(Labels.RACKS, LOG_BYTES);
     selectFollower().killProcess();

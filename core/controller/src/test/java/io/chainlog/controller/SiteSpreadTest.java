@@ -2,6 +2,7 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.LogStatus;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,31 @@ class SiteSpreadTest extends SiteFixture {
     holder.paused = false;
 
     waitUntilSites(15_000, "abc");
+  }
+
+  @Test
+  void movesToANewNodeWhileALostHolderIsAwaitedWithItsSite() {
+    ModelNode holder = startWithStandbyInSiteA();
+    setLogBytes(1 << 20);
+    holder.killProcess();
+    waitUntilSites(1000, "aab");
+    cluster.runFor(2000);
+    addNode("c");
+    addNode("c");
+    waitUntilSites(20_000, "abc");
+  }
+
+  @Test
+  void movesBackToANodeThatWasDrainedDuringItsCopy() {
+    startSites("aabb", 1);
+    ModelNode target = addNode("c");
+    target.copyBytesPerSecond = 1;
+    cluster.waitUntil(20_000, () -> cluster.getMemberIds().contains(target.id));
+    cluster.sendAdmin(new AdminRequest.DrainNode(target.id, false));
+    cluster.waitUntil(5000, () -> !cluster.getMemberIds().contains(target.id));
+    cluster.sendAdmin(new AdminRequest.UndrainNode(target.id));
+    target.copyBytesPerSecond = LOG_BYTES;
+    waitUntilSites(20_000, "abc");
   }
 
   @Test

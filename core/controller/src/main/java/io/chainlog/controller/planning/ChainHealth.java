@@ -155,7 +155,9 @@ public final class ChainHealth {
             .filter(member -> getRemovalPriority(member) == RemovalPriority.NONE)
             .toList();
     int vacancyCount = view.topic().chainLength() - complete.size();
+    // A member that leaves only after its replacement keeps no position for the site.
     return complete.size() >= 2
+        && view.listCompleteMembers().size() < view.topic().chainLength()
         && view.isQuorum(complete)
         && vacancyCount > 0
         && vacancyCount <= awaitedCount;

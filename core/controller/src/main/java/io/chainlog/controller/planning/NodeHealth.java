@@ -5,6 +5,7 @@ package io.chainlog.controller.planning;
  *
  * @param inBackoff whether it is stalled, or on probation after a stall
  * @param slow whether it is, or recently was, much slower than its peers for seconds
+ * @param slowMs for how long it has been slow or starved without an interruption, or 0
  * @param headBackoffActive whether it recently had to hand over a log
  * @param awaitedWithSite whether its site is down or has just returned, so that its replicas are
  *     not replaced yet
@@ -12,10 +13,11 @@ package io.chainlog.controller.planning;
 public record NodeHealth(
     boolean inBackoff,
     boolean slow,
+    long slowMs,
     Steal steal,
     boolean headBackoffActive,
     boolean awaitedWithSite) {
-  public static final NodeHealth HEALTHY = new NodeHealth(false, false, Steal.USUAL, false, false);
+  public static final NodeHealth HEALTHY = new NodeHealth(false, false, 0, Steal.USUAL, false, false);
 
   /** The processor time that the host of a virtual machine steals, relative to the cluster. */
   public enum Steal {
@@ -29,7 +31,7 @@ public record NodeHealth(
   }
 
   public NodeHealth addHeadBackoff() {
-    return new NodeHealth(inBackoff, slow, steal, /* headBackoffActive= */ true, awaitedWithSite);
+    return new NodeHealth(inBackoff, slow, slowMs, steal, /* headBackoffActive= */ true, awaitedWithSite);
   }
 
   public boolean starved() {

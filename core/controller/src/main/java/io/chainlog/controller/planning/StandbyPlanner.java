@@ -344,7 +344,9 @@ public final class StandbyPlanner {
 
   private static boolean isDueForReplacement(ReplicaView standby) {
     return standby.durations().learnerMs() >= REPLACEMENT_DELAY_MS
-        && (standby.node().isSlow() || standby.isCopyStalled());
+        && ((standby.node().health().slowMs() >= REPLACEMENT_DELAY_MS
+                && standby.node().getDiskBacklogMs() == 0)
+            || standby.isCopyStalled());
   }
 
   private static boolean isSteady(ChainView view) {
@@ -363,7 +365,8 @@ public final class StandbyPlanner {
         replica.avoided() && !view.getChain().learners().contains(replica.getIdentity())
             ? view.epochAgeMs()
             : Math.min(replica.durations().learnerMs(), view.epochAgeMs());
-    return (lacksMarker && learningMs >= Timeouts.DELETION_MS)
+    // One that yields its disk to the node's members follows again after the overload.
+    return (lacksMarker && learningMs >= Timeouts.DELETION_MS && replica.node().getDiskBacklogMs() == 0)
         || view.getRegisteredMembers().stream()
             .map(member -> member.node().findSuspicion(replica.getIdentity()))
             .anyMatch(

@@ -50,7 +50,7 @@ public final class ClusterObserver {
   private final LoadTracker loadTracker;
   private final SiteOutages siteOutages;
   private final DiskOverload diskOverload;
-  private NodeHealthIndex healthIndex = new NodeHealthIndex(List.of(), List.of());
+  private NodeHealthIndex healthIndex = new NodeHealthIndex(List.of(), List.of(), Map.of(), 0);
 
   private Set<String> unreachedNodeIds = Set.of();
   private boolean correlatedPollTimeout;
@@ -100,6 +100,7 @@ public final class ClusterObserver {
             state.getTopicOfLog(change.log()).value().chainLength(),
             learner -> hasStalled(viewChain(logId, nowMs), learner),
             nodeId -> healthIndex.getHealth(nodeId, false).starved(),
+            nodeId -> Objects.requireNonNull(state.findNode(nodeId)).draining(),
             nowMs);
   }
 
@@ -152,7 +153,7 @@ public final class ClusterObserver {
   public void handleTick(long nowMs, IntConsumer affectedLogs) {
     healthIndex =
         new NodeHealthIndex(
-            listPolls(Timeouts.LIVE_MS, nowMs), listPolls(Timeouts.MEMBER_POLL_TIMEOUT_MS, nowMs));
+            listPolls(Timeouts.LIVE_MS, nowMs), listPolls(Timeouts.MEMBER_POLL_TIMEOUT_MS, nowMs), healthIndex.getSlowStartTimesMs(), nowMs);
     detectSilence(nowMs, affectedLogs);
     demotions.removeIf(demotion -> settleDemotion(demotion, nowMs));
     siteOutages.updateSites(nowMs);

@@ -43,6 +43,7 @@ final class LogTimers {
       int chainLength,
       Predicate<NodeIdentity> hasStalled,
       Predicate<String> isStarved,
+      Predicate<String> isOrderedToLeave,
       long nowMs) {
     if (log.chain().members().size() >= chainLength) {
       fullLengthTimeMs = nowMs;
@@ -61,6 +62,7 @@ final class LogTimers {
     if (cause != null) {
       for (ChainMember member : log.chain().members()) {
         if (next.findMemberIndex(member.identity()) < 0
+            && !isOrderedToLeave.test(member.identity().nodeId())
             && isToBeAvoided(member, cause, isStarved)) {
           avoidanceEndTimesMs.put(member.identity(), nowMs + Timeouts.AVOIDANCE_MS);
         }

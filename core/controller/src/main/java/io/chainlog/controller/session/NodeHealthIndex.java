@@ -28,8 +28,13 @@ final class NodeHealthIndex {
   private final Map<String, NodeHealth.Steal> stealsById;
   private final Set<String> headBackoffNodeIds;
 
+  /** Since when each node has been slow or starved without an interruption. */
+  private final Map<String, Long> slowStartTimesMs = new HashMap<>();
+
+  private final long nowMs;
+
   /** {@code connectedPolls} also has the overdue ones, because a starved node polls late. */
-  NodeHealthIndex(List<Poll> polls, List<Poll> connectedPolls) {
+  NodeHealthIndex(List<Poll> polls, List<Poll> connectedPolls, Map<String, Long> previousSlowStartTimesMs, long nowMs) {
     reports =
         polls.stream()
             .flatMap(
@@ -50,12 +55,27 @@ final class NodeHealthIndex {
                     || found.slowness() == Suspicion.Slowness.EARLIER);
     stealsById = classifySteals(connectedPolls);
     headBackoffNodeIds = countReports(report -> report.suspicion().headBackoffActive()).keySet();
+    this.nowMs = nowMs;
+    Set<String> presentIds = findSuspects(found -> found.slowness().isAtLeast(Suspicion.Slowness.PRESENT));
+    stealsById.forEach(
+        (nodeId, steal) -> {
+          if (steal != NodeHealth.Steal.RAISED) {
+            presentIds.add(nodeId);
+          }
+        });
+    presentIds.forEach(
+        nodeId -> slowStartTimesMs.put(nodeId, previousSlowStartTimesMs.getOrDefault(nodeId, nowMs)));
+  }
+
+  Map<String, Long> getSlowStartTimesMs() {
+    return slowStartTimesMs;
   }
 
   NodeHealth getHealth(String nodeId, boolean isAwaitedWithSite) {
     return new NodeHealth(
         backoffIds.contains(nodeId),
         slowIds.contains(nodeId),
+        nowMs - slowStartTimesMs.getOrDefault(nodeId, nowMs),
         stealsById.getOrDefault(nodeId, NodeHealth.Steal.USUAL),
         headBackoffNodeIds.contains(nodeId),
         isAwaitedWithSite);
