@@ -164,18 +164,6 @@ class ReturningHolderTest extends LoadFixture {
     assertRestoredWithoutCopy(labels);
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void copiesNothingWhileStandbyAndMemberAreSlowForAMinute(Labels labels) {
-    startLog(labels, LOG_BYTES);
-    List<ModelNode> nodes =
-        List.of(cluster.getNode(listStandbyIds(cluster.getLog()).getFirst()), selectFollower());
-    nodes.forEach(node -> node.slowness = Slowness.LASTING);
-    cluster.runFor(60_000);
-    nodes.forEach(node -> node.slowness = Slowness.NONE);
-    assertRestoredWithoutCopy(labels);
-  }
-
   @Test
   void replacesStandbyOnlyOnceItHasBeenSlowForMinutes() {
     startLog(Labels.NONE, LOG_BYTES);

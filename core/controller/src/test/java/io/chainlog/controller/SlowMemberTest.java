@@ -70,6 +70,25 @@ class SlowMemberTest {
   }
 
   @Test
+  void copiesNothingForAMemberThatIsSlowForAMinute() {
+    tail.slowness = Slowness.LASTING;
+    cluster.runFor(60_000);
+    assertThat(cluster.getMemberIds()).hasSize(3).doesNotContain(tail.id);
+    tail.slowness = Slowness.NONE;
+
+    cluster.waitUntilChain(25_000, head, middle, tail);
+    assertThat(cluster.copiedBytes).isZero();
+  }
+
+  @Test
+  void copiesTheLogOfAMemberThatStaysSlow() {
+    tail.slowness = Slowness.LASTING;
+    cluster.runFor(410_000);
+    assertThat(cluster.getLog().state()).isEqualTo(LogStatus.State.WHOLE);
+    assertThat(cluster.getMemberIds()).doesNotContain(tail.id);
+  }
+
+  @Test
   void prefersSlowMemberToShortChain() {
     var smallCluster = ModelCluster.startCluster(3, 1, LOG_BYTES);
     ModelNode slowNode = smallCluster.getMember(2);

@@ -100,7 +100,7 @@ public final class ClusterObserver {
             state.getTopicOfLog(change.log()).value().chainLength(),
             learner -> hasStalled(viewChain(logId, nowMs), learner),
             nodeId -> healthIndex.getHealth(nodeId, false).starved(),
-            nodeId -> Objects.requireNonNull(state.findNode(nodeId)).draining(),
+            member -> hasFailedCopy(viewChain(logId, nowMs).withLog(previous), member),
             nowMs);
   }
 
@@ -115,6 +115,15 @@ public final class ClusterObserver {
   private static boolean hasStalled(ChainView view, NodeIdentity learner) {
     ReplicaView replica = view.replicas().get(learner.nodeId());
     return replica == null || view.isStalledLearner(replica) || replica.isCopyStalled();
+  }
+
+  /** A member that was drained or surplus during its copy has not. */
+  private static boolean hasFailedCopy(ChainView view, NodeIdentity member) {
+    ReplicaView replica = view.replicas().get(member.nodeId());
+    return replica == null
+        || replica.isCopyStalled()
+        || replica.node().isDiskFull()
+        || view.lacksSpace(replica);
   }
 
   private static List<NodeIdentity> listDemotedMembers(LogRecord previous, LogRecord next) {

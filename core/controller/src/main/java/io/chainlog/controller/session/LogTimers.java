@@ -43,7 +43,7 @@ final class LogTimers {
       int chainLength,
       Predicate<NodeIdentity> hasStalled,
       Predicate<String> isStarved,
-      Predicate<String> isOrderedToLeave,
+      Predicate<NodeIdentity> hasFailedCopy,
       long nowMs) {
     if (log.chain().members().size() >= chainLength) {
       fullLengthTimeMs = nowMs;
@@ -62,8 +62,7 @@ final class LogTimers {
     if (cause != null) {
       for (ChainMember member : log.chain().members()) {
         if (next.findMemberIndex(member.identity()) < 0
-            && !isOrderedToLeave.test(member.identity().nodeId())
-            && isToBeAvoided(member, cause, isStarved)) {
+            && isToBeAvoided(member, cause, isStarved, hasFailedCopy)) {
           avoidanceEndTimesMs.put(member.identity(), nowMs + Timeouts.AVOIDANCE_MS);
         }
       }
@@ -104,13 +103,13 @@ final class LogTimers {
     return nowMs - listingTimesMs.getOrDefault(nodeId, nowMs);
   }
 
-  /** It caused a fence, or it left while starved, or during its copy without having failed. */
+  /** It caused a fence, or it left while starved, or because it could not copy the log. */
   private static boolean isToBeAvoided(
-      ChainMember member, Change.Cause cause, Predicate<String> isStarved) {
+      ChainMember member, Change.Cause cause, Predicate<String> isStarved, Predicate<NodeIdentity> hasFailedCopy) {
     return switch (cause.kind()) {
       case FENCE -> cause.failedNodes().contains(member.identity().nodeId());
       case JOIN, PLANNED ->
-          member.state() == ChainMember.State.SYNCING || isStarved.test(member.identity().nodeId());
+          (member.state() == ChainMember.State.SYNCING && hasFailedCopy.test(member.identity())) || isStarved.test(member.identity().nodeId());
       case FAILURE -> isStarved.test(member.identity().nodeId());
       case RECOVERY -> false;
     };
