@@ -17,7 +17,8 @@ public record NodeHealth(
     Steal steal,
     boolean headBackoffActive,
     boolean awaitedWithSite) {
-  public static final NodeHealth HEALTHY = new NodeHealth(false, false, 0, Steal.USUAL, false, false);
+  public static final NodeHealth HEALTHY =
+      new NodeHealth(false, false, 0, Steal.USUAL, false, false);
 
   /** The processor time that the host of a virtual machine steals, relative to the cluster. */
   public enum Steal {
@@ -31,7 +32,8 @@ public record NodeHealth(
   }
 
   public NodeHealth addHeadBackoff() {
-    return new NodeHealth(inBackoff, slow, slowMs, steal, /* headBackoffActive= */ true, awaitedWithSite);
+    return new NodeHealth(
+        inBackoff, slow, slowMs, steal, /* headBackoffActive= */ true, awaitedWithSite);
   }
 
   public boolean starved() {

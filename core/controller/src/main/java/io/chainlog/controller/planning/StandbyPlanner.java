@@ -366,7 +366,9 @@ public final class StandbyPlanner {
             ? view.epochAgeMs()
             : Math.min(replica.durations().learnerMs(), view.epochAgeMs());
     // One that yields its disk to the node's members follows again after the overload.
-    return (lacksMarker && learningMs >= Timeouts.DELETION_MS && replica.node().getDiskBacklogMs() == 0)
+    return (lacksMarker
+            && learningMs >= Timeouts.DELETION_MS
+            && replica.node().getDiskBacklogMs() == 0)
         || view.getRegisteredMembers().stream()
             .map(member -> member.node().findSuspicion(replica.getIdentity()))
             .anyMatch(

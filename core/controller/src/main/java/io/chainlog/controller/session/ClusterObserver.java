@@ -162,7 +162,10 @@ public final class ClusterObserver {
   public void handleTick(long nowMs, IntConsumer affectedLogs) {
     healthIndex =
         new NodeHealthIndex(
-            listPolls(Timeouts.LIVE_MS, nowMs), listPolls(Timeouts.MEMBER_POLL_TIMEOUT_MS, nowMs), healthIndex.getSlowStartTimesMs(), nowMs);
+            listPolls(Timeouts.LIVE_MS, nowMs),
+            listPolls(Timeouts.MEMBER_POLL_TIMEOUT_MS, nowMs),
+            healthIndex.getSlowStartTimesMs(),
+            nowMs);
     detectSilence(nowMs, affectedLogs);
     demotions.removeIf(demotion -> settleDemotion(demotion, nowMs));
     siteOutages.updateSites(nowMs);

@@ -105,11 +105,15 @@ final class LogTimers {
 
   /** It caused a fence, or it left while starved, or because it could not copy the log. */
   private static boolean isToBeAvoided(
-      ChainMember member, Change.Cause cause, Predicate<String> isStarved, Predicate<NodeIdentity> hasFailedCopy) {
+      ChainMember member,
+      Change.Cause cause,
+      Predicate<String> isStarved,
+      Predicate<NodeIdentity> hasFailedCopy) {
     return switch (cause.kind()) {
       case FENCE -> cause.failedNodes().contains(member.identity().nodeId());
       case JOIN, PLANNED ->
-          (member.state() == ChainMember.State.SYNCING && hasFailedCopy.test(member.identity())) || isStarved.test(member.identity().nodeId());
+          (member.state() == ChainMember.State.SYNCING && hasFailedCopy.test(member.identity()))
+              || isStarved.test(member.identity().nodeId());
       case FAILURE -> isStarved.test(member.identity().nodeId());
       case RECOVERY -> false;
     };

@@ -34,7 +34,11 @@ final class NodeHealthIndex {
   private final long nowMs;
 
   /** {@code connectedPolls} also has the overdue ones, because a starved node polls late. */
-  NodeHealthIndex(List<Poll> polls, List<Poll> connectedPolls, Map<String, Long> previousSlowStartTimesMs, long nowMs) {
+  NodeHealthIndex(
+      List<Poll> polls,
+      List<Poll> connectedPolls,
+      Map<String, Long> previousSlowStartTimesMs,
+      long nowMs) {
     reports =
         polls.stream()
             .flatMap(
@@ -56,7 +60,8 @@ final class NodeHealthIndex {
     stealsById = classifySteals(connectedPolls);
     headBackoffNodeIds = countReports(report -> report.suspicion().headBackoffActive()).keySet();
     this.nowMs = nowMs;
-    Set<String> presentIds = findSuspects(found -> found.slowness().isAtLeast(Suspicion.Slowness.PRESENT));
+    Set<String> presentIds =
+        findSuspects(found -> found.slowness().isAtLeast(Suspicion.Slowness.PRESENT));
     stealsById.forEach(
         (nodeId, steal) -> {
           if (steal != NodeHealth.Steal.RAISED) {
@@ -64,7 +69,8 @@ final class NodeHealthIndex {
           }
         });
     presentIds.forEach(
-        nodeId -> slowStartTimesMs.put(nodeId, previousSlowStartTimesMs.getOrDefault(nodeId, nowMs)));
+        nodeId ->
+            slowStartTimesMs.put(nodeId, previousSlowStartTimesMs.getOrDefault(nodeId, nowMs)));
   }
 
   Map<String, Long> getSlowStartTimesMs() {

@@ -3,6 +3,7 @@ package io.chainlog.simulator.fault;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.Quota;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.simulator.cluster.DiskThrottle;
 import io.chainlog.simulator.cluster.NodeProcess;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
@@ -193,6 +194,8 @@ public final class FaultInjector {
           timeline.injectTemporarily(
               () -> node.setDiskLatencyNanos(EventLoop.convertMillis(loop.drawLogUniform(20, 500))),
               node::restoreDisk);
+      case LOW_DISK_BANDWIDTH ->
+          capDisks(random.nextBoolean() ? cluster.getNodes() : List.of(node));
       case STALLED_DISK -> timeline.injectTemporarily(node::stallDisk, node::restoreDisk);
       case FULL_DISK ->
           timeline.injectTemporarily(
@@ -253,6 +256,19 @@ public final class FaultInjector {
               () -> operator.sendRequest(new AdminRequest.SetCopyLimit(random.nextInt(1, 20_000))),
               () -> operator.sendRequest(new AdminRequest.SetCopyLimit(0)));
     }
+  }
+
+  private void capDisks(List<SimulatedNode> nodes) {
+    long bytesPerSecond = loop.drawLogUniform(20_000, 2_000_000);
+    long burstBytes = loop.drawLogUniform(4_096, bytesPerSecond);
+    long refillIntervalMs = loop.drawLogUniform(1, 100);
+    timeline.injectTemporarily(
+        () ->
+            nodes.forEach(
+                node ->
+                    node.setDiskThrottle(
+                        new DiskThrottle(bytesPerSecond, burstBytes, refillIntervalMs))),
+        () -> nodes.forEach(SimulatedNode::restoreDisk));
   }
 
   private static void repairNode(SimulatedNode node) {
