@@ -77,7 +77,7 @@ One machine, three nodes, 32 logs, 40,000 appends/s; the readers' process is sto
 | Seconds from resuming to normal delivery latency | 5, 5, 8 | 2, 3, 3 |
 | Append p99 of the worst second, ms | 279, 231, 141 | 159, 147, 249 |
 
-In both versions the catch-up breaks the bound on append p99, probably because it saturates the eight cores.
+[A later change](late-readers.md#one-rule-for-the-network) lets a reader save this allowance. In both versions the catch-up breaks the bound on append p99, probably because it saturates the eight cores.
 
 ## Wrong guesses
 
