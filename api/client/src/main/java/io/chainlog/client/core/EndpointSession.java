@@ -31,16 +31,25 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class EndpointSession extends PendingOperation implements Handshake.Listener {
-  private record PongHandler(Runnable action) implements ResponseHandler {
-    static final PongHandler IGNORING = new PongHandler(() -> {});
+  private final class PongHandler implements ResponseHandler {
+    private final boolean endsReplacement;
 
-    @Override
-    public void handleResponse(Response response) {
-      action.run();
+    PongHandler(boolean endsReplacement) {
+      this.endsReplacement = endsReplacement;
     }
 
     @Override
-    public void handleConnectionLoss(ChainlogException cause) {}
+    public void handleResponse(Response response) {
+      silence.recordPong(context.getNowNanos());
+      if (endsReplacement) {
+        cancelHandshake();
+      }
+    }
+
+    @Override
+    public void handleConnectionLoss(ChainlogException cause) {
+      silence.recordPong(context.getNowNanos());
+    }
   }
 
   private static final int MIN_DOWNLOAD_BYTES = 16 << 10;
@@ -62,6 +71,9 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   private @Nullable Connection connection;
 
   private @Nullable Handshake handshake;
+
+  /** When the socket of the last handshake connected. */
+  private long connectNanos;
 
   /** Whether {@code handshake} continues until {@code connection} answers a ping. */
   private boolean isReplacementEarly;
@@ -254,7 +266,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     }
     boolean isResponsive = silence.hasReceivedWithin(maxAgeNanos, nowNanos);
     if (!isResponsive && !requests.isResponseOwed()) {
-      sendPing(PongHandler.IGNORING, nowNanos);
+      sendPing(/* endsReplacement= */ false, nowNanos);
     }
     return isResponsive;
   }
@@ -269,11 +281,11 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
       if (history.hasHandshakeFailed()) {
         return Long.MAX_VALUE;
       }
-      long networkNanos = (Handshake.ROUND_TRIP_COUNT - 1) * getRoundTrips().getMinNanos();
+      long networkNanos = (Handshake.ROUND_TRIP_COUNT - 1) * context.roundTrips.getMinNanos();
       return handshake == null ? 0 : nowNanos - history.getHandshakeStartNanos() - networkNanos;
     }
     if (!silence.isPingPending() && !silence.hasReceivedWithin(maxAgeNanos, nowNanos)) {
-      sendPing(PongHandler.IGNORING, nowNanos);
+      sendPing(/* endsReplacement= */ false, nowNanos);
     }
     return silence.getPingWaitNanos(nowNanos);
   }
@@ -283,13 +295,13 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
    * outage lasts. The caller has evidence of an outage, and a server with capacity for handshakes.
    */
   void expediteReconnection(long nowNanos) {
-    if (getRoundTrips().isSlowLink() || history.hasHandshakeFailed()) {
+    if (context.roundTrips.isSlowLink() || history.hasHandshakeFailed()) {
       return;
     }
     if (connection != null && handshake == null && silence.allowsEarlyReplacement(nowNanos)) {
-      silence.recordTimeout();
+      silence.recordEarlyReplacement();
       // A retransmitted response does not show that this side's retransmissions have resumed.
-      sendPing(new PongHandler(this::cancelHandshake), nowNanos);
+      sendPing(/* endsReplacement= */ true, nowNanos);
       startHandshake();
       isReplacementEarly = true;
       context.operations.listOperation(this, nowNanos, Handshake.GRACE_NANOS);
@@ -299,8 +311,8 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     }
   }
 
-  private void sendPing(PongHandler handler, long nowNanos) {
-    sendRequest(new Request.Ping(addHandler(handler, nowNanos)));
+  private void sendPing(boolean endsReplacement, long nowNanos) {
+    sendRequest(new Request.Ping(addHandler(new PongHandler(endsReplacement), nowNanos)));
     silence.recordPing(nowNanos);
   }
 
@@ -417,7 +429,8 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   @Override
   public void handleConnectTime(long durationNanos) {
-    recordRoundTrip(durationNanos, context.getNowNanos());
+    connectNanos = context.getNowNanos();
+    recordRoundTrip(durationNanos, connectNanos);
   }
 
   @Override
@@ -439,7 +452,8 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     handshake = null;
     long nowNanos = context.getNowNanos();
     if (history.hasBeenReady()) {
-      long durationNanos = nowNanos - history.getHandshakeStartNanos();
+      // The SYNs that an outage has lost show no queue, and must not delay the next reaction.
+      long durationNanos = nowNanos - connectNanos + context.roundTrips.getMinNanos();
       queueing.recordResponse(
           durationNanos, Handshake.ROUND_TRIP_COUNT * getRoundTrips().getMinNanos(), nowNanos);
       pool.handleReconnection(address, durationNanos, nowNanos);

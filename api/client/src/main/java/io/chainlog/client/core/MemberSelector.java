@@ -98,7 +98,7 @@ final class MemberSelector {
     }
     for (String other : log.getAddresses()) {
       if (!other.equals(address)
-          && pool.getSession(other).ensureResponsive(lateNanos, nowNanos)
+          && pool.getSession(other).ensureResponsive(maxAgeNanos, nowNanos)
           && pool.getSession(address).measureUnresponsiveNanos(maxAgeNanos, nowNanos)
               >= lateNanos) {
         recordFailure(address, nowNanos);

@@ -127,6 +127,7 @@ final class RouteWatch {
         (long) (computeLateNanos(context.roundTrips) * (log.isGatewayRoute() ? 1 : jitterFactor));
     if (waitedNanos >= lateNanos) {
       sendStandbyPolls(false, nowNanos);
+      expediteReconnections(nowNanos);
     }
     // The wait before a lost connection belongs to an outage, which its replacement may end.
     long overdueNanos = hasLostHead ? Math.min(waitedNanos, nowNanos - headLossNanos) : waitedNanos;
@@ -153,7 +154,7 @@ final class RouteWatch {
       if (isSuccessorSilent && !log.isGatewayRoute() && overdueNanos < OUTSIDE_FACTOR * lateNanos) {
         return lateNanos / 2;
       }
-    } else {
+    } else if (!isForReads || waitedNanos < OUTSIDE_FACTOR * lateNanos) {
       return lateNanos - (waitedNanos < lateNanos ? waitedNanos : overdueNanos);
     }
     return Math.max(MIN_LATE_NANOS / 2, Math.min(waitedNanos / 4, MAX_CHECK_INTERVAL_NANOS));
@@ -444,15 +445,6 @@ final class RouteWatch {
       }
       hasUsableMember |= !poll.hasFailed();
     }
-    if (isRouteSilent && log.isGatewayRoute()) {
-      // A reader may use either gateway.
-      members.stream()
-          .limit(isForReads ? members.size() : 1)
-          .forEach(address -> pool.getSession(address).expediteReconnection(nowNanos));
-    } else if (isForReads && includesAll && areMembersProbed(members)) {
-      // Any member serves a reader. Direct appenders are too many for a handshake each.
-      pool.getSession(members.get(members.size() - 1)).expediteReconnection(nowNanos);
-    }
     // A backlog and an outage of the client's own link are likelier than an outdated route.
     // Gateways answer pings whatever their backlog, so a silent spare needs a replacement.
     boolean mayConnect =
@@ -470,11 +462,18 @@ final class RouteWatch {
     }
   }
 
-  private boolean areMembersProbed(List<String> members) {
-    return members.stream().filter(address -> pool.getSession(address).isProbed()).count() > 1
-        && members.stream()
-            .map(pool::getSession)
-            .allMatch(member -> member.isProbed() || !member.isReady());
+  /** Direct appenders wait for TCP, because their head could not take a handshake from each. */
+  private void expediteReconnections(long nowNanos) {
+    List<String> members = log.getLastMembers();
+    if (log.isGatewayRoute()) {
+      // A reader may use either gateway.
+      members.stream()
+          .limit(isForReads ? members.size() : 1)
+          .forEach(address -> pool.getSession(address).expediteReconnection(nowNanos));
+    } else if (isForReads
+        && members.stream().filter(address -> pool.getSession(address).isProbed()).count() > 1) {
+      pool.getSession(members.get(members.size() - 1)).expediteReconnection(nowNanos);
+    }
   }
 
   /**
@@ -533,6 +532,15 @@ final class RouteWatch {
               && !outside.isAwaitingWelcome()
               && outside.measureUnresponsiveNanos(intervalNanos, nowNanos) >= lateNanos;
       if (nowNanos - outsideStartNanos < intervalNanos / (hasFailed ? 16 : isLost ? 6 : 1)) {
+        if (log.isGatewayRoute()
+            && overdueNanos >= OUTSIDE_FACTOR * lateNanos
+            && nowNanos - outsideStartNanos >= PING_FACTOR * lateNanos
+            && outside.isConnecting()
+            && !outside.isAwaitingWelcome()) {
+          // Its SYNs would only double the handshakes at the end of this client's own outage.
+          outsidePoll.cancelPoll();
+          outside.closeIfUnused();
+        }
         return;
       }
       removePoll(outsidePoll);

@@ -37,8 +37,11 @@ final class SilenceDetector {
 
   private boolean isPingPending;
   private long pingNanos;
+  private int owedPongCount;
+  private long pongWaitStartNanos;
   private boolean isProbed;
   private boolean isProbeExtended;
+  private long probeStartNanos;
   private long probeDeadlineNanos;
 
   SilenceDetector(SessionPool pool, RoundTripEstimator roundTrips, QueueingEstimator queueing) {
@@ -97,6 +100,9 @@ final class SilenceDetector {
   void recordPing(long nowNanos) {
     pingNanos = isPingPending ? pingNanos : nowNanos;
     isPingPending = true;
+    if (owedPongCount++ == 0) {
+      pongWaitStartNanos = nowNanos;
+    }
   }
 
   /** Returns for how long nothing has arrived since {@link #recordPing}, or 0. */
@@ -104,17 +110,40 @@ final class SilenceDetector {
     return isPingPending ? nowNanos - pingNanos : 0;
   }
 
-  /** Returns whether this is the first silence, and no upload on the slowest link explains it. */
+  /** Records the answer to a ping, or the loss of its connection. */
+  void recordPong(long nowNanos) {
+    owedPongCount--;
+    pongWaitStartNanos = nowNanos;
+  }
+
+  /**
+   * Returns whether this is the first silence, and no upload on the slowest link explains it. A
+   * response does not end the silence of the other direction, which an old ping shows.
+   */
   boolean allowsEarlyReplacement(long nowNanos) {
-    return isProbed
+    long pongWaitNanos = owedPongCount > 0 ? nowNanos - pongWaitStartNanos : 0;
+    long silenceNanos = getSilenceNanos(nowNanos);
+    long lateNanos = RouteWatch.computeLateNanos(context.roundTrips);
+    // A server that holds appends through a failover is silent too, but answers the probe.
+    boolean isProbeLate = isProbed && nowNanos - probeStartNanos >= 2 * lateNanos;
+    boolean isPingLost =
+        pongWaitNanos >= getTimeoutNanos(nowNanos) / 3 && silenceNanos >= lateNanos;
+    return (isProbeLate || isPingLost)
         && silenceCount == 0
-        && getSilenceNanos(nowNanos) >= largestAppendBytes * SLOWEST_NANOS_PER_BYTE;
+        && Math.max(silenceNanos, pongWaitNanos) >= largestAppendBytes * SLOWEST_NANOS_PER_BYTE;
   }
 
   /** Records a response that had a handler. */
   void recordResponse() {
     silenceCount = 0;
     probeCount = 0;
+  }
+
+  /** An upload is restarted early only once, because its link may be slower than assumed. */
+  void recordEarlyReplacement() {
+    if (largestAppendBytes > 0) {
+      recordTimeout();
+    }
   }
 
   /** Records a connection or an accepted socket that stayed silent. */
@@ -136,6 +165,7 @@ final class SilenceDetector {
     probeCount++;
     isProbed = true;
     isProbeExtended = false;
+    probeStartNanos = nowNanos;
     probeDeadlineNanos = nowNanos + timeoutNanos - timeoutNanos / 3;
     if (silenceCount > 0 || isSlowLink) {
       probeDeadlineNanos += largestAppendBytes * SLOWEST_NANOS_PER_BYTE;

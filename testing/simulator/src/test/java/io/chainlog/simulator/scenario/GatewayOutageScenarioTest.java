@@ -165,12 +165,24 @@ class GatewayOutageScenarioTest extends GatewayScenario {
   void resumesSoonAfterAnOutageOfAllClients(RepetitionInfo repetition) {
     int index = repetition.getCurrentRepetition() - 1;
     startFleet(SITES, List.of(GATEWAY_COUNT, 2, 1).get(index % 3));
-    long outageMs = List.of(3_000, 1_700, 3_500, 7_000).get(index % 4);
+    assertOutage(List.of(3_000, 1_700, 3_500, 7_000).get(index % 4));
+  }
+
+  /** The moves after one outage are still under way in the next. */
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void resumesSoonAfterRepeatedOutages() {
+    startFleet(SITES, 6);
+    for (int round = 0; round < 4; round++) {
+      assertOutage(3_500);
+    }
+  }
+
+  private void assertOutage(long outageMs) {
     Network.Rule outage = (from, to, _) -> from.startsWith("device") || to.startsWith("device");
     scheduleFault(100, () -> network.blockMessages(outage));
     scheduleFault(100 + outageMs, () -> network.removeRule(outage));
 
-    assertWaits(outageMs + 500, 2 * outageMs + 2_000);
+    assertWaits(outageMs + 500, 2 * outageMs + 1_000);
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
