@@ -25,7 +25,7 @@ final class CommandSubmitter {
   private static final long RESUBMIT_TIMEOUT_MS = 500;
 
   /** The pipeline drains after this many decisions, so that other kinds of decision get a turn. */
-  private static final int MAX_PIPELINED_DECISIONS = 4;
+  private static final int MAX_PIPELINED_DECISIONS = 8;
 
   private static final class PendingDecision {
     final Command command;

@@ -96,6 +96,9 @@ final class Leadership {
   /** Operators and the reconciler alternate, so that neither starves the other. */
   private boolean isOperatorTurn;
 
+  /** Learners wait for a catalog write, which a reconciler that stays busy must not postpone. */
+  private boolean isCatalogTurn;
+
   private boolean isDecisionScheduled;
   private long decisionEndNanos;
   private long decisionNanos;
@@ -528,8 +531,13 @@ final class Leadership {
       } else if (clock.getEstimate().hostCount() > 0) {
         reconciler.postponeTrims(nowMs + TICK_MS);
       }
+      if (isCatalogTurn) {
+        submitIfIdle(publisher.planChanges(nowMs), nowMs);
+      }
       isOperatorTurn |= reconciler.submitDecision(submitter, nowMs);
-      submitIfIdle(publisher.planChanges(nowMs), nowMs);
+      List<Change> catalogWrite = publisher.planChanges(nowMs);
+      isCatalogTurn = !catalogWrite.isEmpty();
+      submitIfIdle(catalogWrite, nowMs);
     }
     adminQueue.submitCalls(nowMs);
   }

@@ -10,6 +10,7 @@ import io.chainlog.controller.planning.Balancer;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.LogPlanner;
 import io.chainlog.controller.planning.Placement;
+import io.chainlog.controller.planning.RecruitmentPacer;
 import io.chainlog.controller.planning.ReservationPlanner;
 import io.chainlog.controller.planning.StandbyPlanner;
 import io.chainlog.controller.planning.SuccessionRule;
@@ -27,6 +28,7 @@ import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,9 @@ final class Reconciler {
   /** Bounds the same for logs that yield no change. Successive decisions take them in turn. */
   private static final int MAX_EXAMINED_LOG_COUNT = 2 * MAX_LOGS_PER_DECISION;
 
+  /** Among more changed logs, failovers are planned first, and submitted in groups of this size. */
+  private static final int FAILOVER_GROUP_SIZE = 96;
+
   private final ClusterState state;
   private final MembershipPublisher publisher;
   private final ClockEstimator clock;
@@ -70,6 +75,7 @@ final class Reconciler {
   private final long reservationStep;
   private final NodeRegistry registry;
   private final ClusterObserver observer;
+  private final RecruitmentPacer recruitmentPacer = new RecruitmentPacer();
   private final NavigableSet<Integer> changedLogs = new TreeSet<>();
   private final NavigableSet<Integer> unsettledLogs = new TreeSet<>();
   private final NavigableSet<Integer> sweptLogs = new TreeSet<>();
@@ -181,13 +187,21 @@ final class Reconciler {
       changedLogs.addAll(logsAwaitingCatalog);
       logsAwaitingCatalog.clear();
     }
-    if (submitter.hasPendingDecision()) {
-      return submitter.canPipeline()
-          && submitChanges(submitter, planFailovers(nowMs), false, nowMs);
+    if (!submitter.hasPendingDecision()) {
+      pendingLogs.clear();
+      changedLogs.addAll(deferredLogs);
+      deferredLogs.clear();
     }
-    pendingLogs.clear();
-    changedLogs.addAll(deferredLogs);
-    deferredLogs.clear();
+    if (changedLogs.size() > FAILOVER_GROUP_SIZE) {
+      if (submitFailoverGroups(submitter, nowMs)) {
+        return true;
+      }
+    } else if (submitter.hasPendingDecision() && submitter.canPipeline()) {
+      return submitFailovers(submitter, List.copyOf(changedLogs), nowMs);
+    }
+    if (submitter.hasPendingDecision()) {
+      return false;
+    }
     var changes = new ArrayList<>(registry.takeRegistrations());
     boolean recordsOffsets = hasSweepEnded || commitOffsets.size() >= OFFSET_BATCH_SIZE;
     if (hasSweepEnded || !changedLogs.isEmpty()) {
@@ -238,33 +252,75 @@ final class Reconciler {
     return state.getSettings().restore().unverified().containsLog(logId);
   }
 
-  /** Plans the removals of failed members. Other changes may depend on the placements in flight. */
-  private List<Change> planFailovers(long nowMs) {
-    if (changedLogs.isEmpty() || changedLogs.size() > MAX_LOGS_PER_DECISION) {
-      return List.of();
+  /**
+   * Examines only the logs with a suspected member, so that no failover waits for the plans of
+   * other logs. Each group commits while the next is planned.
+   */
+  private boolean submitFailoverGroups(CommandSubmitter submitter, long nowMs) {
+    Set<String> suspectIds = registry.listSuspectedNodeIds();
+    if (suspectIds.isEmpty()) {
+      return false;
+    }
+    List<Integer> logIds =
+        changedLogs.stream().filter(logId -> awaitsFailover(logId, suspectIds)).toList();
+    boolean hasSubmitted = false;
+    for (int index = 0;
+        index < logIds.size() && (!submitter.hasPendingDecision() || submitter.canPipeline());
+        index += FAILOVER_GROUP_SIZE) {
+      List<Integer> group =
+          logIds.subList(index, Math.min(logIds.size(), index + FAILOVER_GROUP_SIZE));
+      if (!submitFailovers(submitter, group, nowMs)) {
+        // The suspicions justify no removal yet, and a complete plan follows anyway.
+        break;
+      }
+      hasSubmitted = true;
+    }
+    if (!submitter.hasPendingDecision()) {
+      changedLogs.addAll(deferredLogs);
+      deferredLogs.clear();
+    }
+    return hasSubmitted;
+  }
+
+  private static boolean isFailover(Change change) {
+    return change instanceof Change.PutLog put
+        && put.cause() != null
+        && put.cause().kind() == Reconfiguration.Kind.FAILURE;
+  }
+
+  private boolean awaitsFailover(int logId, Set<String> suspectIds) {
+    return state.hasLog(logId)
+        && !pendingLogs.contains(logId)
+        && !Collections.disjoint(suspectIds, state.getLog(logId).getMemberIds());
+  }
+
+  /** Submits the removals of failed members. Other changes may depend on those in flight. */
+  private boolean submitFailovers(CommandSubmitter submitter, List<Integer> logIds, long nowMs) {
+    if (logIds.isEmpty()) {
+      return false;
     }
     Placement placement = observer.createPlacement(nowMs);
     var changes = new ArrayList<Change>();
-    for (int logId : changedLogs) {
+    for (int logId : logIds) {
       if (state.hasLog(logId) && !pendingLogs.contains(logId)) {
+        ChainView view = observer.viewChain(logId, nowMs);
         Change.PutLog change =
-            LogPlanner.planLog(observer.viewChain(logId, nowMs), placement).change();
-        if (change != null
-            && change.cause() != null
-            && change.cause().kind() == Reconfiguration.Kind.FAILURE) {
-          changes.add(change);
+            LogPlanner.planLog(view, placement).change();
+        if (change != null && isFailover(change)) {
+          changes.add(Adoption.recordResumePosition(view, change));
           placement.recordEpoch(state.getLog(logId), change.log());
         }
       }
     }
-    deferredLogs.addAll(changedLogs);
-    changedLogs.clear();
-    return changes;
+    deferredLogs.addAll(logIds);
+    logIds.forEach(changedLogs::remove);
+    return submitChanges(submitter, changes, false, nowMs);
   }
 
   /** Returns at most one change for each log, because each is made from the log's present state. */
   private Collection<Change.PutLog> planLogs(long nowMs) {
     Placement placement = observer.createPlacement(nowMs);
+    placement.paceRecruitment(nodeId -> recruitmentPacer.tryRecruit(nodeId, nowMs));
     var changes = new TreeMap<Integer, Change.PutLog>();
     Consumer<Change.PutLog> addChange = put -> changes.putIfAbsent(put.log().chain().logId(), put);
     List<Integer> examinedLogIds = selectChangedLogs();

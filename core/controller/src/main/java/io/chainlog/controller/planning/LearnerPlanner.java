@@ -230,7 +230,9 @@ final class LearnerPlanner {
       return isRequiredToCommit ? findEmergencyMember(candidates) : null;
     }
     if (!isPlanned) {
-      return best;
+      return isRequiredToCommit || best.report() != null || placement.tryRecruit(best.node())
+          ? best
+          : null;
     }
     // A planned copy waits for its turn on a node before it takes a worse site, host or rack.
     int maxCost = Placement.computeDomainCost(best.node(), peers);

@@ -7,6 +7,7 @@ import io.chainlog.controller.state.LogRecord;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * spread. It reads the nodes and their loads only once a choice needs them.
  */
 public final class Placement {
-  /** Copies for a drain or a rebalance wait while their target has this many. Repairs never do. */
+  /** Copies for a drain or a rebalance wait while their target has this many. Repairs do not. */
   private static final int MAX_PLANNED_COPIES_PER_NODE = 2;
 
   /** Bounds the time for which one round keeps polls waiting to a few milliseconds. */
@@ -47,6 +48,7 @@ public final class Placement {
   private @Nullable NodeRing ring;
   private @Nullable RingAffinity ringAffinity;
   private int rankedNodeCount;
+  private Predicate<String> recruitmentPermits = _ -> true;
 
   public Placement(
       Supplier<List<NodeView>> nodeSupplier,
@@ -169,6 +171,16 @@ public final class Placement {
                 .thenComparingInt(replica -> -replica.node().getCoreCount())
                 .thenComparingInt(replica -> hashPair(logId, replica.node())))
         .orElse(null);
+  }
+
+  /** {@code permits} takes a node id, as {@link RecruitmentPacer#tryRecruit} does. */
+  public void paceRecruitment(Predicate<String> permits) {
+    recruitmentPermits = permits;
+  }
+
+  /** Returns whether {@code node} may start a replica that can wait, and if so counts it. */
+  boolean tryRecruit(NodeView node) {
+    return recruitmentPermits.test(node.getId());
   }
 
   /** Counts a new replica, so that the next choices of this round spread. */

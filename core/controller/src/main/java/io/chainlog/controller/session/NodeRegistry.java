@@ -18,6 +18,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import io.chainlog.cluster.Suspicion;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -394,6 +397,15 @@ public final class NodeRegistry {
     unregisteredSessions
         .values()
         .removeIf(session -> nowMs - session.getPollTimeMs() > DUPLICATE_POLLING_MS);
+  }
+
+  /** Returns the nodes that any other reports as late, stalled or failed at present. */
+  public Set<String> listSuspectedNodeIds() {
+    return sessions.values().stream()
+        .flatMap(session -> session.getPoll().suspicions().stream())
+        .filter(Suspicion::isCurrent)
+        .map(suspicion -> suspicion.suspect().nodeId())
+        .collect(Collectors.toSet());
   }
 
   long measureTimeSinceLastPollMs(@Nullable NodeSession session, long nowMs) {

@@ -6,7 +6,6 @@ import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.Suspicion;
 import io.chainlog.controller.planning.Timeouts;
 import io.chainlog.controller.state.ClusterState;
-import io.chainlog.controller.state.LogRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,10 +68,6 @@ final class NodeSession {
     // Only a failure changes an idle log, and a node may have thousands of those.
     List<Suspicion> newFailures = next.suspicions().stream().filter(this::isNewFailure).toList();
     List<Suspicion> changedSuspicions = listDifferences(poll.suspicions(), next.suspicions());
-    List<Suspicion> changedVerdicts =
-        changedSuspicions.stream()
-            .filter(suspicion -> !hasVerdict(poll, suspicion) || !hasVerdict(next, suspicion))
-            .toList();
     // A process that gets no replies learns no epoch and loses its majority, like a silent one.
     if (next.leaderContact() || nowMs - pollArrivalMs >= Timeouts.LIVE_MS) {
       pollTimeMs = nowMs;
@@ -86,9 +81,8 @@ final class NodeSession {
       if (tracker == null
           || tracker.recordReport(report, nowMs)
           || hasChanged
-          || (report.activity().busy()
-              ? isAffected(state, report.logId(), changedSuspicions, changedVerdicts)
-              : isAffected(state, report.logId(), List.of(), newFailures))) {
+          || hasSuspectHolder(
+              state, report.logId(), report.activity().busy() ? changedSuspicions : newFailures)) {
         changedLogs.accept(report.logId());
       }
       replicas.put(report.logId(), tracker != null ? tracker : new ReplicaTracker(report, nowMs));
@@ -110,41 +104,20 @@ final class NodeSession {
         : suspicions.stream().anyMatch(suspicion::hasSameVerdict);
   }
 
-  private static boolean hasVerdict(Poll poll, Suspicion suspicion) {
-    return poll.suspicions().stream().anyMatch(suspicion::hasSameVerdict);
-  }
-
-  /**
-   * Returns whether one of {@code changedFigures} is about a member or learner of the log, or one
-   * of {@code changedVerdicts} about a holder. A removed member's delay grows with every poll.
-   */
-  private static boolean isAffected(
-      ClusterState state,
-      int logId,
-      List<Suspicion> changedFigures,
-      List<Suspicion> changedVerdicts) {
-    if ((changedFigures.isEmpty() && changedVerdicts.isEmpty()) || !state.hasLog(logId)) {
-      return false;
-    }
-    LogRecord log = state.getLog(logId);
-    for (Suspicion suspicion : changedFigures) {
-      if (log.isListed(suspicion.suspect().nodeId())) {
-        return true;
-      }
-    }
-    for (Suspicion suspicion : changedVerdicts) {
-      if (log.chain().holders().contains(suspicion.suspect().nodeId())) {
-        return true;
-      }
-    }
-    return false;
+  private static boolean hasSuspectHolder(
+      ClusterState state, int logId, List<Suspicion> suspicions) {
+    return !suspicions.isEmpty()
+        && state.hasLog(logId)
+        && suspicions.stream()
+            .map(suspicion -> suspicion.suspect().nodeId())
+            .anyMatch(state.getLog(logId).chain().holders()::contains);
   }
 
   private boolean isNewFailure(Suspicion suspicion) {
     boolean isFailure =
         suspicion.severity() == Suspicion.Severity.FAILED
             || (suspicion.isCurrent() && suspicion.reason() == Suspicion.Reason.DISCONNECTED);
-    return isFailure && !hasVerdict(poll, suspicion);
+    return isFailure && poll.suspicions().stream().noneMatch(suspicion::hasSameVerdict);
   }
 
   /** Sets whether the process gets confirmations and updates on its present connection. */
