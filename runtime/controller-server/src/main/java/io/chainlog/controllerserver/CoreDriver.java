@@ -133,7 +133,7 @@ final class CoreDriver implements ReplicatedState {
   public void applyCommand(byte[] bytes) {
     Command command;
     try {
-      command = StateCodec.decodeCommand(bytes);
+      command = StateCodec.decodeCommand(CommandCompression.decompressCommand(bytes));
     } catch (MalformedDataException exception) {
       handleFailure(exception);
       throw exception;
@@ -244,7 +244,7 @@ final class CoreDriver implements ReplicatedState {
 
     @Override
     public void submitCommand(byte[] command) {
-      getReplica().submitCommand(command);
+      getReplica().submitCommand(CommandCompression.compressCommand(command));
     }
 
     @Override
