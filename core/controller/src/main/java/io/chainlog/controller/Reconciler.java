@@ -304,8 +304,7 @@ final class Reconciler {
     for (int logId : logIds) {
       if (state.hasLog(logId) && !pendingLogs.contains(logId)) {
         ChainView view = observer.viewChain(logId, nowMs);
-        Change.PutLog change =
-            LogPlanner.planLog(view, placement).change();
+        Change.PutLog change = LogPlanner.planLog(view, placement).change();
         if (change != null && isFailover(change)) {
           changes.add(Adoption.recordResumePosition(view, change));
           placement.recordEpoch(state.getLog(logId), change.log());

@@ -2,29 +2,28 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.chainlog.cluster.Poll;
-import io.chainlog.cluster.PollReply;
-import io.chainlog.controller.session.NodeRegistry;
-import io.chainlog.controller.session.PollConnection;
-import io.chainlog.controller.session.PublishedState;
+import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.controller.state.ClusterState;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The leader's decisions after the crash of a node that is a member of 300 chains. */
+/** The leader's decisions after the crash of a node that is a member of hundreds of chains. */
 class ManyLogsFailoverTest {
   private final ModelCluster cluster = ModelCluster.startCluster(6, 600, 1 << 20);
   private final ModelNode lostNode = cluster.getMember(0);
 
   @Test
   void submitsAllFailoversBeforeTheFirstCommits() {
-    cluster.commitDelayMs = 200;
+    ModelCluster denseCluster = ModelCluster.startCluster(4, 600, 1 << 20);
+    ModelNode crashedNode = denseCluster.getMember(0);
+    denseCluster.commitDelayMs = 200;
 
-    lostNode.killProcess();
-    cluster.runFor(cluster.commitDelayMs + 50);
+    crashedNode.killProcess();
+    denseCluster.runFor(denseCluster.commitDelayMs + 50);
 
-    assertThat(getState().getLogs()).noneMatch(log -> log.getMemberIds().contains(lostNode.id));
+    assertThat(denseCluster.getStatus().logs())
+        .flatMap(LogStatus::members)
+        .noneMatch(member -> member.node().equals(crashedNode.id));
   }
 
   @Test
