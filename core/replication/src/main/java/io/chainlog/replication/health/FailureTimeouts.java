@@ -28,24 +28,31 @@ public final class FailureTimeouts {
   private static final long STARTUP_TAIL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final long minimumNanos;
+
+  /** The timeout without any measured delay. */
+  private final long baseNanos;
+
   private final long timeoutNanos;
   private final long typicalNanos;
 
-  private FailureTimeouts(long minimumNanos, long timeoutNanos, long typicalNanos) {
+  private FailureTimeouts(long minimumNanos, long baseNanos, long timeoutNanos, long typicalNanos) {
+    this.baseNanos = baseNanos;
     this.minimumNanos = minimumNanos;
     this.timeoutNanos = timeoutNanos;
     this.typicalNanos = typicalNanos;
   }
 
   static FailureTimeouts createMinimum(long minimumNanos, long uptimeNanos) {
-    return new FailureTimeouts(minimumNanos, minimumNanos, 0)
-        .raiseTo(uptimeNanos < STARTUP_NANOS ? STARTUP_TAIL_NANOS : 0, 0);
+    long baseNanos =
+        Math.max(minimumNanos, uptimeNanos < STARTUP_NANOS ? TAIL_FACTOR * STARTUP_TAIL_NANOS : 0);
+    return new FailureTimeouts(minimumNanos, baseNanos, baseNanos, 0);
   }
 
   /** Allows for healthy nodes that reach {@code tailNanos} every few seconds. */
   FailureTimeouts raiseTo(long tailNanos, long meanNanos) {
     return new FailureTimeouts(
         minimumNanos,
+        baseNanos,
         Math.clamp(TAIL_FACTOR * tailNanos, timeoutNanos, MAXIMUM_NANOS),
         Math.max(typicalNanos, meanNanos));
   }
@@ -68,25 +75,22 @@ public final class FailureTimeouts {
     return SLOW_FACTOR * typicalNanos + Math.max(minimumNanos, baselineNanos) / 2;
   }
 
-  /**
-   * Noise raises the timeout, and its multiple must not keep a frozen head beyond the tolerance.
-   */
-  Severity classifySilence(long delayNanos) {
-    Severity severity = classifyDelay(delayNanos);
-    return severity == Severity.LATE
-            && delayNanos >= timeoutNanos + STALLED_FACTOR * minimumNanos
-            && TimeUnit.NANOSECONDS.toMillis(delayNanos) >= PeerNoise.MAX_TOLERATED_MS
-        ? Severity.STALLED
-        : severity;
-  }
-
   Severity classifyDelay(long delayNanos) {
     if (delayNanos >= Math.max(MIN_FAILED_NANOS, FAILED_FACTOR * timeoutNanos)) {
       return Severity.FAILED;
     }
-    if (delayNanos >= STALLED_FACTOR * timeoutNanos + minimumNanos) {
+    if (delayNanos >= computeStalledNanos()) {
       return Severity.STALLED;
     }
     return delayNanos >= timeoutNanos ? Severity.LATE : Severity.NONE;
+  }
+
+  /** Beyond the longest tolerance, the part of the timeout that noise has added counts only once. */
+  private long computeStalledNanos() {
+    return Math.min(
+        STALLED_FACTOR * timeoutNanos + minimumNanos,
+        Math.max(
+            TimeUnit.MILLISECONDS.toNanos(PeerNoise.MAX_TOLERATED_MS),
+            timeoutNanos + baseNanos + minimumNanos));
   }
 }

@@ -136,10 +136,7 @@ final class MonitoredPeer {
     recordNoise(silences, networkNanos, runningNanos);
     recordNoise(diskStalls, diskNanos, runningNanos);
     Reason reason = networkNanos >= diskNanos ? Reason.SILENT : Reason.DISK_STALLED;
-    Severity severity =
-        reason == Reason.SILENT
-            ? timeouts.classifySilence(delayNanos)
-            : timeouts.classifyDelay(delayNanos);
+    Severity severity = timeouts.classifyDelay(delayNanos);
     boolean busy = isBusy(runningNanos);
     if (!isProbed(nowNanos)) {
       severity = Severity.NONE;

@@ -12,13 +12,21 @@ class FailureTimeoutsTest {
   private static final long MAX_TOLERATED_NANOS = MILLISECONDS.toNanos(PeerNoise.MAX_TOLERATED_MS);
 
   @Test
-  void classifiesSilenceAsStalledAtTheMaximumToleranceAlthoughNoiseHasRaisedTheTimeout() {
+  void classifiesDelayAsStalledAtTheMaximumToleranceAlthoughNoiseHasRaisedTheTimeout() {
     FailureTimeouts timeouts =
         FailureTimeouts.createMinimum(FailureTimeouts.DEFAULT_MINIMUM_NANOS, UPTIME_NANOS)
             .raiseTo(MILLISECONDS.toNanos(60), 0);
 
-    assertThat(timeouts.classifySilence(MAX_TOLERATED_NANOS - 1)).isEqualTo(Severity.LATE);
-    assertThat(timeouts.classifySilence(MAX_TOLERATED_NANOS)).isEqualTo(Severity.STALLED);
+    assertThat(timeouts.classifyDelay(MAX_TOLERATED_NANOS - 1)).isEqualTo(Severity.LATE);
+    assertThat(timeouts.classifyDelay(MAX_TOLERATED_NANOS)).isEqualTo(Severity.STALLED);
+  }
+
+  @Test
+  void keepsTheMultipleOfTheStartupTimeout() {
+    FailureTimeouts timeouts = FailureTimeouts.createMinimum(FailureTimeouts.DEFAULT_MINIMUM_NANOS, 0);
+
+    assertThat(timeouts.classifyDelay(MILLISECONDS.toNanos(407))).isEqualTo(Severity.LATE);
+    assertThat(timeouts.classifyDelay(MILLISECONDS.toNanos(408))).isEqualTo(Severity.STALLED);
   }
 
   @Test
@@ -26,7 +34,7 @@ class FailureTimeoutsTest {
     FailureTimeouts timeouts =
         FailureTimeouts.createMinimum(MILLISECONDS.toNanos(200), UPTIME_NANOS);
 
-    assertThat(timeouts.classifySilence(MILLISECONDS.toNanos(599))).isEqualTo(Severity.LATE);
-    assertThat(timeouts.classifySilence(MILLISECONDS.toNanos(600))).isEqualTo(Severity.STALLED);
+    assertThat(timeouts.classifyDelay(MILLISECONDS.toNanos(599))).isEqualTo(Severity.LATE);
+    assertThat(timeouts.classifyDelay(MILLISECONDS.toNanos(600))).isEqualTo(Severity.STALLED);
   }
 }
