@@ -29,7 +29,7 @@ public record Suspicion(
   /**
    * The controller compares a delay with the cost of a change, so its growth is reported in steps.
    */
-  private static final int STEPS_PER_DOUBLING = 3;
+  private static final int STEPS_PER_DOUBLING = 6;
 
   /**
    * In ascending order. The more a reconfiguration costs, the higher the severity that it needs.

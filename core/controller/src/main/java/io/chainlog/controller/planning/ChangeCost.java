@@ -47,10 +47,12 @@ record ChangeCost(long durationMs, long silenceNoiseMs, long diskNoiseMs) {
             others,
             node -> (long) node.getDelay().syncMicros() + node.getDelay().roundTripMicros());
     double backlogFactor = 1 + (double) view.getAppendsPerSecond() / DOUBLING_APPENDS_PER_SECOND;
+    // A saturated node's measurements include its own queues.
+    List<NodeView> observers = others.stream().filter(node -> !node.isSaturated()).toList();
     return new ChangeCost(
         Math.min((long) (STEP_COUNT * stepMicros * backlogFactor / 1000), MAX_COST_MS),
-        computeMedian(others, node -> node.getNoise().silenceMs()),
-        computeMedian(others, node -> node.getNoise().diskStallMs()));
+        computeMedian(observers, node -> node.getNoise().silenceMs()),
+        computeMedian(observers, node -> node.getNoise().diskStallMs()));
   }
 
   long getToleratedSilenceMs() {
