@@ -1,6 +1,5 @@
 package io.chainlog.node;
 
-import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.PollReply;
 import io.chainlog.cluster.TableUpdate;
@@ -85,21 +84,7 @@ final class TestController extends ScriptedController {
               List.of(),
               clusterVersion == 0
                   ? null
-                  : new Catalog(
-                      topicGeneration,
-                      OTHER_LOG_ID + 1,
-                      table.topics(),
-                      List.of(),
-                      List.of(),
-                      List.of(),
-                      clusterId,
-                      0,
-                      clusterVersion,
-                      List.of(),
-                      0,
-                      List.of(),
-                      null,
-                      List.of()));
+                  : createCatalog(topicGeneration, clusterVersion));
       message =
           new ControlMessage.PollResponse(
               new PollReply.Accepted(

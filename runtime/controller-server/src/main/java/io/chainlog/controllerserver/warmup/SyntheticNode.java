@@ -63,7 +63,7 @@ public final class SyntheticNode {
         true,
         1L << 42,
         0,
-        NodeDelay.UNKNOWN,
+        new NodeDelay(/* syncMicros= */ 500, /* roundTripMicros= */ 200, /* clientMicros= */ 0),
         listSuspicions(),
         reports,
         wallClockMs,
@@ -150,10 +150,15 @@ public final class SyntheticNode {
         .map(ChainMember::identity)
         .filter(member -> deadIds.contains(member.nodeId()))
         .distinct()
-        .map(
-            member ->
-                Suspicion.createSuspicion(
-                    member, Suspicion.Severity.STALLED, Suspicion.Reason.DISCONNECTED))
+        .map(SyntheticNode::createSuspicion)
         .toList();
+  }
+
+  /** Every second node freezes, because the controller decides on a silence with other code. */
+  private static Suspicion createSuspicion(NodeIdentity member) {
+    return member.storageId() % 2 == 0
+        ? Suspicion.createSuspicion(
+            member, Suspicion.Severity.STALLED, Suspicion.Reason.DISCONNECTED)
+        : Suspicion.createSuspicion(member, Suspicion.Severity.FAILED, Suspicion.Reason.SILENT);
   }
 }

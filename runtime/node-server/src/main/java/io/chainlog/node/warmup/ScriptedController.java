@@ -1,6 +1,8 @@
 package io.chainlog.node.warmup;
 
+import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.GatewayDescriptor;
@@ -108,7 +110,7 @@ public class ScriptedController implements AutoCloseable {
             0,
             0,
             List.of(),
-            null,
+            createCatalog(/* topicGeneration= */ 0, ClusterVersion.LATEST),
             listGateways().isEmpty() ? null : new GatewayList(listGateways()));
     pushReplies();
   }
@@ -132,6 +134,27 @@ public class ScriptedController implements AutoCloseable {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  /** Without a catalog, nodes stay at the oldest cluster version. */
+  protected final Catalog createCatalog(long topicGeneration, int clusterVersion) {
+    int nextLogId =
+        topics.stream().flatMap(topic -> topic.logIds().stream()).reduce(-1, Math::max) + 1;
+    return new Catalog(
+        topicGeneration,
+        nextLogId,
+        topics,
+        /* deletedTopics= */ List.of(),
+        /* nodes= */ List.of(),
+        /* losses= */ List.of(),
+        CLUSTER_ID,
+        /* baseEpoch= */ 0,
+        clusterVersion,
+        /* quotas= */ List.of(),
+        /* minFirstOffset= */ 0,
+        /* lostDisks= */ List.of(),
+        /* siteOutageWaitMs= */ null,
+        /* eligibleNodes= */ List.of());
   }
 
   protected void handleMessage(Channel channel, ControlMessage message) {
