@@ -82,9 +82,7 @@ final class TestController extends ScriptedController {
               table.copyLimitBytesPerSecond(),
               topicGeneration,
               List.of(),
-              clusterVersion == 0
-                  ? null
-                  : createCatalog(topicGeneration, clusterVersion));
+              clusterVersion == 0 ? null : createCatalog(topicGeneration, clusterVersion));
       message =
           new ControlMessage.PollResponse(
               new PollReply.Accepted(

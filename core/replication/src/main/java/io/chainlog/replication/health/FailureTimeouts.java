@@ -85,7 +85,9 @@ public final class FailureTimeouts {
     return delayNanos >= timeoutNanos ? Severity.LATE : Severity.NONE;
   }
 
-  /** Beyond the longest tolerance, the part of the timeout that noise has added counts only once. */
+  /**
+   * Beyond the longest tolerance, the part of the timeout that noise has added counts only once.
+   */
   private long computeStalledNanos() {
     return Math.min(
         STALLED_FACTOR * timeoutNanos + minimumNanos,

@@ -23,7 +23,8 @@ class FailureTimeoutsTest {
 
   @Test
   void keepsTheMultipleOfTheStartupTimeout() {
-    FailureTimeouts timeouts = FailureTimeouts.createMinimum(FailureTimeouts.DEFAULT_MINIMUM_NANOS, 0);
+    FailureTimeouts timeouts =
+        FailureTimeouts.createMinimum(FailureTimeouts.DEFAULT_MINIMUM_NANOS, 0);
 
     assertThat(timeouts.classifyDelay(MILLISECONDS.toNanos(407))).isEqualTo(Severity.LATE);
     assertThat(timeouts.classifyDelay(MILLISECONDS.toNanos(408))).isEqualTo(Severity.STALLED);

@@ -2,9 +2,9 @@ package io.chainlog.node.warmup;
 
 import io.chainlog.cluster.Catalog;
 import io.chainlog.cluster.ChainConfiguration;
-import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.ChainMember;
 import io.chainlog.cluster.ClusterTime;
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.GatewayDescriptor;
 import io.chainlog.cluster.GatewayList;
 import io.chainlog.cluster.GatewayPoll;
