@@ -64,6 +64,11 @@ public final class ManualScheduler implements Scheduler {
     schedule(delayMs * NANOS_PER_MS, task);
   }
 
+  /** Advances the clock as a task does that blocks its thread, so timers become overdue. */
+  public void blockThread(long durationMs) {
+    elapsedNanos += durationMs * NANOS_PER_MS;
+  }
+
   /** Advances the clock, and runs the timers that become due. */
   public void advanceMillis(long durationMs) {
     long endNanos = elapsedNanos + durationMs * NANOS_PER_MS;

@@ -226,6 +226,21 @@ class ReadTest {
   }
 
   @Test
+  void keepsItsMemberWhileItsOwnListenerIsSlow() {
+    for (int index = 0; index < 100; index++) {
+      appendEntries(10);
+    }
+    // The entries' timestamps are 1 s apart.
+    afterEntry = () -> network.scheduler.blockThread(2000);
+
+    subscribeAt(StartPosition.atOffset(0));
+    network.scheduler.advanceMillis(3_000_000);
+
+    assertDelivered(0, 1000);
+    assertThat(listSubscribedAddresses()).hasSize(1);
+  }
+
+  @Test
   void pausesInsideABatchWithoutGrantingCreditAndResumesAfterAMove() {
     appendEntries(500);
     Subscription subscription = subscribeAt(StartPosition.atOffset(0));
