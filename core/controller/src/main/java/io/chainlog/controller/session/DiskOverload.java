@@ -20,24 +20,22 @@ final class DiskOverload {
 
   private final NodeRegistry registry;
 
-  /** Empty unless there is an overload. */
   private Set<String> backloggedIds = Set.of();
-
+  private boolean isOverloaded;
   private long updateMs = Long.MIN_VALUE;
 
   DiskOverload(NodeRegistry registry) {
     this.registry = registry;
   }
 
-  /** Returns {@code poll} without the evidence that an overload explains. */
+  /** Returns {@code poll} without the evidence that an overload explains, or soon may. */
   Poll filterPoll(Poll poll, long nowMs) {
     if (poll.suspicions().isEmpty()) {
       return poll;
     }
     // Disks reach their caps within milliseconds of each other, so the next tick would be too late.
     if (nowMs != updateMs) {
-      updateMs = nowMs;
-      backloggedIds = findOverloadedNodes(nowMs);
+      updateState(nowMs);
     }
     return backloggedIds.isEmpty()
         ? poll
@@ -45,32 +43,35 @@ final class DiskOverload {
             poll.suspicions().stream().map(this::filterSuspicion).toList(), poll.replicas());
   }
 
-  private Set<String> findOverloadedNodes(long nowMs) {
+  private void updateState(long nowMs) {
+    updateMs = nowMs;
     List<Poll> polls =
         registry.getSessions().stream()
             .filter(session -> session.measureTimeSinceLastPollMs(nowMs) < Timeouts.LIVE_MS)
             .map(NodeSession::getPoll)
             .toList();
     List<Poll> backlogged = polls.stream().filter(poll -> poll.diskBacklogMs() > 0).toList();
-    if (backlogged.size() < MIN_NODE_COUNT) {
-      return Set.of();
-    }
+    backloggedIds =
+        backlogged.stream().map(poll -> poll.node().identity().nodeId()).collect(Collectors.toSet());
+    isOverloaded = backlogged.size() >= MIN_NODE_COUNT && isWidespread(backlogged, polls);
+  }
+
+  private static boolean isWidespread(List<Poll> backlogged, List<Poll> polls) {
     List<Poll> busy = polls.stream().filter(DiskOverload::isBusy).toList();
     return 4 * backlogged.size() >= busy.size()
-            && countSites(backlogged) >= Math.min(2, countSites(busy))
-        ? backlogged.stream()
-            .map(poll -> poll.node().identity().nodeId())
-            .collect(Collectors.toSet())
-        : Set.of();
+        && countSites(backlogged) >= Math.min(2, countSites(busy));
   }
 
   private Suspicion filterSuspicion(Suspicion suspicion) {
+    boolean hasBacklog = backloggedIds.contains(suspicion.suspect().nodeId());
     boolean isDiskDelay = suspicion.isCurrent() && suspicion.reason() == Reason.DISK_STALLED;
-    // The suspect's own report of a new backlog may still be under way.
+    // At the start of an overload, the suspect's report or those of the others are still under way.
     boolean isExplained =
-        backloggedIds.contains(suspicion.suspect().nodeId())
+        isOverloaded && hasBacklog
             ? isDiskDelay || !suspicion.isCurrent()
-            : isDiskDelay && suspicion.delayMs() < Timeouts.OVERDUE_POLL_MS;
+            : (isOverloaded || hasBacklog)
+                && isDiskDelay
+                && suspicion.delayMs() < Timeouts.OVERDUE_POLL_MS;
     return isExplained
         ? Suspicion.createSuspicion(suspicion.suspect(), Severity.NONE, suspicion.reason())
         : suspicion;
