@@ -18,13 +18,26 @@ final class Admission {
         .filter(learner -> view.isReadyToJoin(learner) && !learner.awaitsCatalog())
         .filter(learner -> !assessLearner(learner, members).isAtLeast(limit))
         .filter(learner -> limit == Severity.FAILED || !view.avoidsStarvedNode(learner))
-        // Other holders can make it slow too, and the next epoch would then swap it out again.
-        .filter(
-            learner ->
-                !Severity.LATE.isAtLeast(limit)
-                    || !(ChainHealth.isSlow(view, learner, Suspicion.Slowness.PRESENT)
-                        || (learner.node().health().starved() && view.isBusy())))
+        .filter(learner -> !Severity.LATE.isAtLeast(limit) || !isSlow(view, learner))
         .toList();
+  }
+
+  /**
+   * Returns the learners that may displace a member with much more to copy. That is worth a
+   * probation for lateness, which the noise of healthy machines can prolong for minutes.
+   */
+  static List<ReplicaView> listReturningHolders(ChainHealth health) {
+    ChainView view = health.getView();
+    return listLearners(view, health.getRetainedMembers(), Severity.STALLED).stream()
+        .filter(health::savesCopying)
+        .filter(learner -> !isSlow(view, learner))
+        .toList();
+  }
+
+  /** Other holders can make it slow too, and the next epoch would then swap it out again. */
+  private static boolean isSlow(ChainView view, ReplicaView learner) {
+    return ChainHealth.isSlow(view, learner, Suspicion.Slowness.PRESENT)
+        || (learner.node().health().starved() && view.isBusy());
   }
 
   /** Returns the learners that can take the role of {@code leaving} at no cost to the chain. */

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the next epoch of a running chain: one procedure for failures, joins and handovers. */
@@ -216,7 +217,10 @@ final class ChainPlanner {
     Vacancies vacancies = health.createVacancies();
     List<ReplicaView> retainedMembers = health.getRetainedMembers();
     List<ReplicaView> readyLearners =
-        Admission.listLearners(view, retainedMembers, getAdmissionLimit()).stream()
+        Stream.concat(
+                Admission.listLearners(view, retainedMembers, getAdmissionLimit()).stream(),
+                Admission.listReturningHolders(health).stream())
+            .distinct()
             .sorted(Comparator.comparingLong(view::estimateBytesToCopy))
             .sorted(
                 Comparator.comparing(learner -> Admission.assessLearner(learner, retainedMembers)))

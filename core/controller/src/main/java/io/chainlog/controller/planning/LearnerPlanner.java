@@ -316,18 +316,23 @@ final class LearnerPlanner {
             || view.log().getMemberIds().contains(move.targetNode()));
   }
 
-  /** Returns a replica that should replace a member which has much more to copy, if one exists. */
+  /**
+   * Returns a replica that should replace a member which has much more to copy, if one exists. One
+   * that is slow follows the log meanwhile, or it would soon lack as much as that member.
+   */
   private List<ReplicaView> chooseCheaperReplica() {
     if (view.log().move() != null) {
       // Displacing the target would cancel the move, and the balancer would plan it again.
       return List.of();
     }
     return view.replicas().values().stream()
-        .filter(replica -> isCandidate(replica, List.of()) && !replica.avoided())
-        .filter(replica -> !replica.node().isSlow())
+        .filter(replica -> isCandidate(replica, List.of()))
+        .filter(replica -> !replica.avoided() || replica.node().isSlow())
         .filter(health::savesCopying)
         .filter(this::fitsCopy)
-        .min(Comparator.comparingLong(view::estimateBytesToCopy))
+        .min(
+            Comparator.comparing((ReplicaView replica) -> replica.node().isSlow())
+                .thenComparingLong(view::estimateBytesToCopy))
         .map(List::of)
         .orElse(List.of());
   }
