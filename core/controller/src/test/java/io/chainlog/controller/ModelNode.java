@@ -90,6 +90,7 @@ final class ModelNode implements PollConnection {
   long capacityBytes = 1L << 50;
   NodeUtilization utilization = NodeUtilization.UNKNOWN;
   int extraDelayMs;
+  int diskBacklogMs;
   boolean busy = true;
   boolean hasBacklog;
 
@@ -100,6 +101,9 @@ final class ModelNode implements PollConnection {
 
   /** Above 0, suspicions carry their delays, and so cause a poll in each step. */
   long appendsPerSecond;
+
+  /** What its peers report about its probation. */
+  Severity recentSeverity = Severity.NONE;
 
   /** What its peers report about it. */
   Suspicion.Slowness slowness = Suspicion.Slowness.NONE;
@@ -356,7 +360,10 @@ final class ModelNode implements PollConnection {
     List<Suspicion> next =
         peers.stream()
             .map(this::assessPeer)
-            .filter(found -> found.isCurrent() || found.slowness() != Suspicion.Slowness.NONE)
+            .filter(
+                found ->
+                    found.recentSeverity() != Severity.NONE
+                        || found.slowness() != Suspicion.Slowness.NONE)
             .toList();
     isPollDue |= !next.equals(suspicions);
     suspicions = next;
@@ -375,7 +382,7 @@ final class ModelNode implements PollConnection {
         durationMs > FAILED_MS ? Severity.FAILED : severity,
         reason == null ? Suspicion.Reason.SILENT : reason,
         appendsPerSecond > 0 ? (int) durationMs : 0,
-        severity,
+        severity == Severity.NONE ? cluster.getNode(peer.nodeId()).recentSeverity : severity,
         cluster.getNode(peer.nodeId()).slowness,
         false,
         0,
@@ -482,6 +489,6 @@ final class ModelNode implements PollConnection {
         stoppedIncarnations,
         utilization,
         PeerNoise.NONE,
-        /* diskBacklogMs= */ 0);
+        diskBacklogMs);
   }
 }

@@ -2,6 +2,7 @@ package io.chainlog.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.Suspicion.Severity;
 import io.chainlog.cluster.Suspicion.Slowness;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
@@ -78,6 +79,30 @@ class SlowMemberTest {
 
     cluster.waitUntilChain(25_000, head, middle, tail);
     assertThat(cluster.copiedBytes).isZero();
+  }
+
+  @Test
+  void readmitsRecoveredMemberWhoseProbationForLatenessNeverEnds() {
+    tail.slowness = Slowness.LASTING;
+    cluster.waitUntil(5000, () -> !cluster.getMemberIds().contains(tail.id));
+    tail.slowness = Slowness.NONE;
+    tail.recentSeverity = Severity.LATE;
+
+    cluster.waitUntilChain(25_000, head, middle, tail);
+    assertThat(cluster.copiedBytes).isZero();
+  }
+
+  @Test
+  void keepsSlowFormerMemberUpToDateAfterAPause() {
+    tail.slowness = Slowness.LASTING;
+    cluster.waitUntil(5000, () -> !cluster.getMemberIds().contains(tail.id));
+    tail.setStealPercent(60);
+    tail.paused = true;
+    cluster.runFor(1000);
+    tail.paused = false;
+    cluster.runFor(2000);
+
+    assertThat(head.chains.get(0).learners()).containsExactly(tail.identity);
   }
 
   @Test

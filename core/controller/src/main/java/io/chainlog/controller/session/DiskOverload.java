@@ -52,7 +52,9 @@ final class DiskOverload {
             .toList();
     List<Poll> backlogged = polls.stream().filter(poll -> poll.diskBacklogMs() > 0).toList();
     backloggedIds =
-        backlogged.stream().map(poll -> poll.node().identity().nodeId()).collect(Collectors.toSet());
+        backlogged.stream()
+            .map(poll -> poll.node().identity().nodeId())
+            .collect(Collectors.toSet());
     isOverloaded = backlogged.size() >= MIN_NODE_COUNT && isWidespread(backlogged, polls);
   }
 
@@ -67,7 +69,7 @@ final class DiskOverload {
     boolean isDiskDelay = suspicion.isCurrent() && suspicion.reason() == Reason.DISK_STALLED;
     // At the start of an overload, the suspect's report or those of the others are still under way.
     boolean isExplained =
-        isOverloaded && hasBacklog
+        (isOverloaded && hasBacklog)
             ? isDiskDelay || !suspicion.isCurrent()
             : (isOverloaded || hasBacklog)
                 && isDiskDelay

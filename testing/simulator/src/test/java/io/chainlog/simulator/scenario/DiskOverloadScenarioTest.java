@@ -10,6 +10,7 @@ import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.workload.Fleet;
 import io.chainlog.storage.StorageOptions;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -39,6 +40,16 @@ class DiskOverloadScenarioTest extends Scenario {
     assertThat(fleet.runLoad(100, 5_000).epochCount()).as("epochs afterwards").isZero();
     assertThat(listHolders()).isEqualTo(holders);
     assertRecovery();
+  }
+
+  /** The first disk to reach its cap cannot be told from one that has stalled. */
+  @ExpectedFailure(bug = "first-capped-disks-leave", message = "epochs")
+  @RepeatedTest(1)
+  void keepsAllMembersOnQuietMachinesWithFastDisks() {
+    startFleet(/* networkLatencyNanos= */ 200_000, /* diskLatencyNanos= */ 1_000_000);
+    cluster.getNodes().forEach(DiskOverloadScenarioTest::capDisk);
+
+    assertThat(fleet.runLoad(APPENDS_PER_SECOND, 2_000).epochCount()).as("epochs").isZero();
   }
 
   @RepeatedTest(1)
@@ -81,7 +92,13 @@ class DiskOverloadScenarioTest extends Scenario {
   }
 
   private void startFleet() {
-    cluster = new SimulatedCluster(loop, new ClusterShape(12, 3, 8, 3, 2, 1_500_000, 8_000_000));
+    startFleet(/* networkLatencyNanos= */ 1_000_000, /* diskLatencyNanos= */ 2_000_000);
+  }
+
+  private void startFleet(long networkLatencyNanos, long diskLatencyNanos) {
+    cluster =
+        new SimulatedCluster(
+            loop, new ClusterShape(12, 3, 8, 3, 2, networkLatencyNanos, diskLatencyNanos));
     cluster.setCostModel(CostModel.createMeasuredCosts(6));
     cluster.setStorageOptions(
         new StorageOptions(16 << 20, 2_000, 4 << 20, 350_000, 16 << 20, 1 << 20, 512 << 10));
