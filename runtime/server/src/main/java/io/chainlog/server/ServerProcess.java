@@ -1,6 +1,5 @@
 package io.chainlog.server;
 
-import io.chainlog.linux.ThreadPriorities;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,12 +9,6 @@ import org.slf4j.LoggerFactory;
 /** The lifecycle of a process that runs one server in the foreground. */
 public final class ServerProcess {
   private static final Duration ERROR_OUTPUT_TIMEOUT = Duration.ofSeconds(1);
-
-  /**
-   * A fault discards compiled code just when the processors are short, and the optimizing compiler
-   * would then take the share that drains the backlog. See {@code journal/backlog-drain.md}.
-   */
-  private static final int COMPILER_NICE_INCREMENT = 10;
 
   /** Keeps a signal that follows a failure from giving status 0. */
   private static volatile boolean failed;
@@ -76,7 +69,6 @@ public final class ServerProcess {
     int status =
         runReportingFailure(
             () -> {
-              ThreadPriorities.lowerPriority("C2 Compiler", COMPILER_NICE_INCREMENT);
               termination.awaitTermination();
               return 0;
             });
