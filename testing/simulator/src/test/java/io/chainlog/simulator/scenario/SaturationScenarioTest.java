@@ -7,6 +7,7 @@ import io.chainlog.simulator.cluster.CostModel;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.workload.Fleet;
 import io.chainlog.storage.StorageOptions;
+import io.chainlog.testkit.ExpectedFailure;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
@@ -37,13 +38,27 @@ class SaturationScenarioTest extends Scenario {
     assertRecovery();
   }
 
-  /** The timeout is 1.5 times the backlog over the spare capacity, plus the handshakes. */
-  @RepeatedTest(1)
+  @RepeatedTest(3)
   void drainsTheBacklogOfAnOutageAtSeventyPercentLoad() {
     startFleet();
     int rate = BATCHED_CAPACITY * 7 / 10;
     fleet.runOutage(rate, 3_000);
-    fleet.runLoad(rate, 12_000);
+
+    assertThat(fleet.runLoad(rate, 10_000).backlogCount()).as("backlog").isLessThan(rate);
+    fleet.runLoad(rate, 2_000);
+    assertThat(fleet.runLoad(rate, 2_000).maxWaitMs())
+        .as("longest wait after the drain")
+        .isLessThan(1_000);
+  }
+
+  /** The timeout is 1.5 times the 6 s that the backlog and the handshakes need. */
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "saturated-reconnect", message = "longest wait after the drain")
+  void drainsTheBacklogOfTheBusiestDevicesWithinNineSeconds() {
+    startFleet();
+    int rate = BATCHED_CAPACITY * 7 / 10;
+    fleet.runOutage(rate, 3_000);
+    fleet.runLoad(rate, 9_000);
 
     assertThat(fleet.runLoad(rate, 2_000).maxWaitMs())
         .as("longest wait after the drain")
