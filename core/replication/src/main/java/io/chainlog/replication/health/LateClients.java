@@ -15,7 +15,8 @@ import java.util.concurrent.TimeUnit;
 final class LateClients {
   /**
    * The wait from which a client is late, and from which a head that causes it is busy. Only twice
-   * that counts toward {@code OVERLOADED}, because the head does not see all of its own part.
+   * that counts toward {@code OVERLOADED}, because the head does not see all of its own part, and
+   * four times that while the log commits as much as usual.
    */
   static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -25,10 +26,7 @@ final class LateClients {
   /** It also needs one in this many of the clients that watch the route here. */
   private static final int WATCHERS_PER_LATE_CLIENT = 50;
 
-  /**
-   * How long many clients must be late. It is also the least wait that counts while the log commits
-   * as much as usual, and so must be below the 500 ms at which the clients' windows shrink.
-   */
+  /** How long many clients must be late. */
   private static final long OVERLOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /** How long the evidence of an unreachable head must last. */
@@ -158,7 +156,7 @@ final class LateClients {
   }
 
   private void recordWait(LateConnections late, Object client, long waitedNanos, long nowNanos) {
-    if (waitedNanos >= (trend.isFalling() ? 2 * LATE_NANOS : OVERLOAD_NANOS)) {
+    if (waitedNanos >= (trend.isFalling() ? 2 : 4) * LATE_NANOS) {
       // One round of reports must expire before it is confirmed.
       late.endTimes.put(client, nowNanos + OVERLOAD_NANOS / 2);
     }
