@@ -11,5 +11,5 @@ public record PeerNoise(int silenceMs, int diskStallMs) {
    * No noise excuses a longer delay, so that a fault and the change after it cost less than 300 ms.
    * A step of {@link Suspicion#delayMs} begins here.
    */
-  public static final int MAX_TOLERATED_MS = 159;
+  public static final int MAX_TOLERATED_MS = 141;
 }

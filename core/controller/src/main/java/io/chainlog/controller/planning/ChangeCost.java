@@ -31,8 +31,14 @@ record ChangeCost(long durationMs, long silenceNoiseMs, long diskNoiseMs) {
   /** A mean delay affects every append, so this fraction of the one-time cost outweighs it. */
   private static final int COST_PER_MEAN_DELAY = 3;
 
-  /** Noise has a heavy tail, so its next delay may be several times as long as the last ones. */
-  private static final int NOISE_FACTOR = 4;
+  /**
+   * Multiplies the square root of the noise. The first few delays of a heavy tail say little about
+   * its end, and the longest of thousands is near it.
+   */
+  private static final int NOISE_FACTOR = 16;
+
+  /** Each percent of stolen time above this counts as 1 ms of noise, before any delay has ended. */
+  private static final int NEGLIGIBLE_STEAL_PERCENT = 5;
 
   /** Uses medians of the other replicas, so that {@code leaving} cannot raise its own cost. */
   static ChangeCost estimateCost(ChainView view, ReplicaView leaving) {
@@ -40,19 +46,16 @@ record ChangeCost(long durationMs, long silenceNoiseMs, long diskNoiseMs) {
         Stream.concat(view.getRegisteredMembers().stream(), view.getRegisteredLearners().stream())
             .filter(replica -> !replica.isSameNode(leaving))
             .map(ReplicaView::node)
-            .filter(node -> !node.getDelay().equals(NodeDelay.UNKNOWN))
             .toList();
     long stepMicros =
         computeMedian(
-            others,
+            others.stream().filter(node -> !node.getDelay().equals(NodeDelay.UNKNOWN)).toList(),
             node -> (long) node.getDelay().syncMicros() + node.getDelay().roundTripMicros());
     double backlogFactor = 1 + (double) view.getAppendsPerSecond() / DOUBLING_APPENDS_PER_SECOND;
-    // A saturated node's measurements include its own queues.
-    List<NodeView> observers = others.stream().filter(node -> !node.isSaturated()).toList();
     return new ChangeCost(
         Math.min((long) (STEP_COUNT * stepMicros * backlogFactor / 1000), MAX_COST_MS),
-        computeMedian(observers, node -> node.getNoise().silenceMs()),
-        computeMedian(observers, node -> node.getNoise().diskStallMs()));
+        estimateNoiseMs(others, PeerNoise::silenceMs),
+        estimateNoiseMs(others, PeerNoise::diskStallMs));
   }
 
   long getToleratedSilenceMs() {
@@ -70,7 +73,18 @@ record ChangeCost(long durationMs, long silenceNoiseMs, long diskNoiseMs) {
   }
 
   private static long computeToleratedMs(long costMs, long noiseMs) {
-    return Math.min(costMs + NOISE_FACTOR * noiseMs, PeerNoise.MAX_TOLERATED_MS);
+    return Math.min(costMs + (long) (NOISE_FACTOR * Math.sqrt((double) noiseMs)), PeerNoise.MAX_TOLERATED_MS);
+  }
+
+  /** A saturated node's measurements include its own queues, so the others' are preferred. */
+  private static long estimateNoiseMs(List<NodeView> nodes, ToLongFunction<PeerNoise> getNoiseMs) {
+    List<NodeView> unsaturated = nodes.stream().filter(node -> !node.isSaturated()).toList();
+    return computeMedian(
+        unsaturated.isEmpty() ? nodes : unsaturated,
+        node ->
+            Math.max(
+                getNoiseMs.applyAsLong(node.getNoise()),
+                node.getUtilization().stealPercent() - NEGLIGIBLE_STEAL_PERCENT));
   }
 
   private static long computeMedian(List<NodeView> nodes, ToLongFunction<NodeView> getValue) {

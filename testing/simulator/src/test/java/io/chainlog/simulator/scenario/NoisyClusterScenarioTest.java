@@ -33,6 +33,27 @@ class NoisyClusterScenarioTest extends NoisyClusterScenario {
   }
 
   @RepeatedTest(2)
+  void keepsTheToleranceWhileNodesHaveNoSyncs() {
+    startNoisyCluster(8, noisyCluster -> new HeavyTailedNoise(noisyCluster, /* tailShape= */ 2.4));
+    runLoad(15_000);
+    noise.stopNoise();
+    runLoad(3_000);
+    List<SimulatedNode> members = getMembers();
+
+    for (int elapsedMs = 0; elapsedMs < 4_000; elapsedMs += 10) {
+      queryOffsetRange(members.getFirst());
+      if (elapsedMs == 3_000) {
+        members.get(1).pauseProcess();
+      } else if (elapsedMs == 3_080) {
+        members.get(1).resumeProcess();
+      }
+      runFor(10);
+    }
+
+    assertThat(getMembers()).containsExactlyInAnyOrderElementsOf(members);
+  }
+
+  @RepeatedTest(2)
   void learnsNoToleranceFromFaultsOfAQuietCluster() {
     startNoisyCluster(0);
     runLoad(3_000);
