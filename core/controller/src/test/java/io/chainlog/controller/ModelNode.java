@@ -381,7 +381,7 @@ final class ModelNode implements PollConnection {
         peer,
         durationMs > FAILED_MS ? Severity.FAILED : severity,
         reason == null ? Suspicion.Reason.SILENT : reason,
-        appendsPerSecond > 0 ? (int) durationMs : 0,
+        appendsPerSecond > 0 || durationMs > FAILED_MS ? (int) durationMs : 0,
         severity == Severity.NONE ? cluster.getNode(peer.nodeId()).recentSeverity : severity,
         cluster.getNode(peer.nodeId()).slowness,
         false,

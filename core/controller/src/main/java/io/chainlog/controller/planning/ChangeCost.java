@@ -73,7 +73,8 @@ record ChangeCost(long durationMs, long silenceNoiseMs, long diskNoiseMs) {
   }
 
   private static long computeToleratedMs(long costMs, long noiseMs) {
-    return Math.min(costMs + (long) (NOISE_FACTOR * Math.sqrt((double) noiseMs)), PeerNoise.MAX_TOLERATED_MS);
+    return Math.min(
+        costMs + (long) (NOISE_FACTOR * Math.sqrt((double) noiseMs)), PeerNoise.MAX_TOLERATED_MS);
   }
 
   /** A saturated node's measurements include its own queues, so the others' are preferred. */
