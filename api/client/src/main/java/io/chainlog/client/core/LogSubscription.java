@@ -218,6 +218,9 @@ public final class LogSubscription extends PendingOperation implements Subscript
     }
     long delayNanos =
         client.getReadPool().getWatch(log).checkProgress(waitedNanos, failureCount > 0, nowNanos);
+    if (members != null && !isPaused) {
+      delayNanos = Math.min(delayNanos, members.getCheckDelayNanos(waitedNanos));
+    }
     return retryNanos - nowNanos > 0 ? Math.min(delayNanos, retryNanos - nowNanos) : delayNanos;
   }
 

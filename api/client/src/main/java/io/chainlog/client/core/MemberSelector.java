@@ -72,6 +72,15 @@ final class MemberSelector {
     return responsive != null ? responsive : findBetterMember(address, nowNanos);
   }
 
+  /** Returns the time until {@link #findReplacement} may find a gateway silent. */
+  long getCheckDelayNanos(long waitedNanos) {
+    return log.isGatewayRoute()
+        ? Math.max(
+            RouteWatch.MIN_LATE_NANOS - waitedNanos,
+            Math.max(RouteWatch.MIN_LATE_NANOS / 2, waitedNanos / 4))
+        : Long.MAX_VALUE;
+  }
+
   private @Nullable String findBetterMember(String address, long nowNanos) {
     String local = findLocalMember(nowNanos);
     if (local != null) {
@@ -88,7 +97,12 @@ final class MemberSelector {
    * while a chain is broken, but pongs do not. A node that fails leaves the route sooner.
    */
   private @Nullable String findResponsiveMember(String address, long waitedNanos, long nowNanos) {
-    long lateNanos = RouteWatch.computeLateNanos(pool.getContext().roundTrips);
+    // A reader's only round trips are its connects, which a cold process prolongs. The other
+    // gateway's pong is the measure instead.
+    long lateNanos =
+        log.isGatewayRoute()
+            ? RouteWatch.MIN_LATE_NANOS
+            : RouteWatch.computeLateNanos(pool.getContext().roundTrips);
     if (waitedNanos < (log.isGatewayRoute() ? 1 : RouteWatch.OUTSIDE_FACTOR) * lateNanos) {
       return null;
     }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RouteWatch {
   private static final long IDLE_TIMEOUT_NANOS = 300_000_000_000L;
-  private static final long MIN_LATE_NANOS = 50_000_000;
+  static final long MIN_LATE_NANOS = 50_000_000;
   private static final long BACKLOG_NANOS = 300_000_000;
   private static final long STORM_NANOS = 1_500_000_000;
   private static final long MAX_APPEND_RENEWAL_NANOS = 5_000_000_000L;

@@ -39,6 +39,7 @@ class GatewayOutageScenarioTest extends GatewayScenario {
   private final List<GapRecorder> readers = new ArrayList<>();
   private final List<ChainlogException> readerErrors = new ArrayList<>();
   private Fleet fleet;
+  private long readerConnectDelayMs;
 
   /** Records the longest time between two entries. */
   private final class GapRecorder implements SubscriptionListener {
@@ -73,6 +74,15 @@ class GatewayOutageScenarioTest extends GatewayScenario {
     for (int index = 0; index < DEVICE_COUNT; index++) {
       network.enableRetransmissionBackoff("device" + index);
       fleet.reconnectDevice(index);
+    }
+    if (readerConnectDelayMs > 0) {
+      long endNanos = loop.getNowNanos() + EventLoop.convertMillis(3_000);
+      network.delayMessages(
+          (_, to, message) ->
+              to.startsWith("device-reader")
+                  && Network.SYN.equals(message)
+                  && loop.getNowNanos() < endNanos,
+          EventLoop.convertMillis(readerConnectDelayMs));
     }
     for (int index = 0; index < READER_COUNT; index++) {
       var machine =
@@ -203,6 +213,13 @@ class GatewayOutageScenarioTest extends GatewayScenario {
     scheduleFault(100, gateway::pauseProcess);
 
     assertWaits(250, 2_000);
+  }
+
+  /** A cold process delays a reader's connects, which are all the round trips that it measures. */
+  @RepeatedTest(LOAD_SEED_COUNT)
+  void movesTheReadersOfAFrozenGatewayAfterSlowConnects() {
+    readerConnectDelayMs = 45;
+    movesTheClientsOfAFrozenGateway();
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
