@@ -127,6 +127,22 @@ class StarvedNodeTest extends LoadFixture {
   }
 
   @Test
+  void keepsFormerHeadAsTailWhileItsBacklogDrains() {
+    startBusyLog(7);
+    ModelNode head = cluster.getMember(0);
+    starveNode(head, 60);
+    setCommitLag(BACKLOG_ENTRY_COUNT);
+    cluster.waitUntil(1000, () -> !cluster.getMember(0).equals(head));
+
+    setCommitLag(BACKLOG_ENTRY_COUNT);
+    cluster.runFor(300);
+    setCommitLag(0);
+    cluster.runFor(2000);
+
+    assertThat(cluster.getMemberIds()).contains(head.id);
+  }
+
+  @Test
   void movesStarvedHeadThatItsPeersFindSlowDespiteItsBacklog() {
     startBusyLog(7);
     ModelNode head = cluster.getMember(0);

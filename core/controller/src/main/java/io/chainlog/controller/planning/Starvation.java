@@ -99,9 +99,10 @@ public final class Starvation {
 
   /** If few hosts steal, a target is likely to stay better, so the first late report suffices. */
   private boolean isDue(ReplicaView member) {
+    long toleratedMs = (member.node().health().starvedAlone() ? 1 : 2) * LATE_DELAY_MS;
+    // A new head has the backlog of the former one, which still reports its load as head.
     return isBottleneck(member.node())
-        && (isOverdue()
-            || waitMs >= (member.node().health().starvedAlone() ? 1 : 2) * LATE_DELAY_MS);
+        && (isOverdue() || (waitMs >= toleratedMs && view.headAgeMs() >= Timeouts.LIVE_MS));
   }
 
   /** Most starved nodes have enough headroom, and then a wait has another cause. */

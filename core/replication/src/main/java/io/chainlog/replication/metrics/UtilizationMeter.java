@@ -57,15 +57,11 @@ public final class UtilizationMeter {
       // A host starts to steal suddenly, and its victim must be known before its backlog grows.
       stealShare = Math.max(share, stealShare + weight * (share - stealShare));
       usedCores += weight * (used - usedCores);
-      double nextIdleCores = Math.max(0, idle);
-      double nextCoreThreadCores = Math.min(1, coreThread / Math.max(0.01, 1 - share));
-      idleCores += weight * (nextIdleCores - idleCores);
-      coreThreadCores += weight * (nextCoreThreadCores - coreThreadCores);
-      // So must the saturation that tells a victim from a node that still has headroom.
-      if (100 * share >= NodeUtilization.MIN_STARVED_PERCENT) {
-        idleCores = Math.min(idleCores, nextIdleCores);
-        coreThreadCores = Math.max(coreThreadCores, nextCoreThreadCores);
-      }
+      // Whether a starved node is the bottleneck must be as current as its steal.
+      double loadWeight = 100 * share >= NodeUtilization.MIN_STARVED_PERCENT ? 1 : weight;
+      idleCores += loadWeight * (Math.max(0, idle) - idleCores);
+      coreThreadCores +=
+          loadWeight * (Math.min(1, coreThread / Math.max(0.01, 1 - share)) - coreThreadCores);
     }
     beforePrevious = previous;
     previous = sample;

@@ -2,6 +2,7 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.testkit.ExpectedFailure;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** A log's wait is bounded while hosts steal processor time, and only useful changes are made. */
@@ -31,6 +32,28 @@ class StolenTimeScenarioTest extends StolenTimeScenario {
     hosts.setStealPercent(getMembers().getFirst(), 80);
 
     assertThat(runLoad(7_000)).isLessThan(1_000);
+  }
+
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "starved-nodes", message = "longest wait")
+  void boundsTheWaitIfAllMembersAreStarvedAtOnce() {
+    startLoadedCluster(12, 8, 4_000);
+
+    getMembers().forEach(member -> hosts.setStealPercent(member, 85));
+
+    assertThat(runLoad(5_000)).as("longest wait").isLessThan(1_000);
+  }
+
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "starved-nodes", message = "longest wait")
+  void boundsTheWaitBehindAHeadThatOtherProgramsStarve() {
+    startLoadedCluster(12, 8, 4_000);
+
+    for (int count = 0; count < 7; count++) {
+      getMembers().getFirst().getProcess().startCompetingThread();
+    }
+
+    assertThat(runLoad(5_000)).as("longest wait").isLessThan(1_000);
   }
 
   @RepeatedTest(1)
