@@ -104,6 +104,37 @@ class StarvedNodeTest extends LoadFixture {
   }
 
   @Test
+  void swapsStarvedFollowerAlthoughMostNodesAreStarved() {
+    startBusyLog(9);
+    ModelNode starved = cluster.getMember(1);
+    String standbyId = listStandbyIds(cluster.getLog()).getFirst();
+    cluster.nodes.stream()
+        .filter(node -> !node.id.equals(standbyId) && !cluster.getMemberIds().contains(node.id))
+        .forEach(node -> node.setStealPercent(60));
+    starveNode(starved, 60);
+
+    setCommitLag(BACKLOG_ENTRY_COUNT);
+
+    cluster.waitUntil(700, () -> !cluster.getMemberIds().contains(starved.id));
+  }
+
+  /** 10,000 entries are a wait of 500 ms, as in an overload, and 20,000 one of a second. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7})
+  void keepsFollowerThatLosesHalfUnlessItFallsASecondBehind(int nodeCount) {
+    startBusyLog(nodeCount);
+    ModelNode starved = cluster.getMember(2);
+    starveNode(starved, 50);
+    setCommitLag(10_000);
+    cluster.runFor(10_000);
+    assertThat(cluster.getChanges()).isEmpty();
+
+    setCommitLag(20_000);
+
+    cluster.waitUntil(200, () -> !cluster.getMemberIds().contains(starved.id));
+  }
+
+  @Test
   void keepsMembersIfAllNodesAreStarved() {
     startBusyLog(6);
     cluster.nodes.forEach(node -> starveNode(node, 60));

@@ -122,7 +122,8 @@ public record ChainView(
   /** Returns whether the chain should rather stay short than take {@code candidate} back now. */
   boolean avoidsStarvedNode(ReplicaView candidate) {
     // Its figure falls with its load, so it must fall further than to the limit of starvation.
-    return candidate.node().health().steal() != NodeHealth.Steal.USUAL
+    return (candidate.node().hasHighSteal()
+            || candidate.node().health().steal() != NodeHealth.Steal.USUAL)
         && candidate.avoided()
         && isBusy()
         && shortMs < Timeouts.STARVED_MEMBER_DELAY_MS

@@ -83,6 +83,11 @@ public record NodeView(
     return health.slow() || health.starved();
   }
 
+  /** Unlike {@link NodeHealth#starved}, it does not depend on the other nodes. */
+  public boolean hasHighSteal() {
+    return getUtilization().stealPercent() >= NodeUtilization.MIN_STARVED_PERCENT;
+  }
+
   /** Returns its stolen time in steps, so that small differences are ties. */
   int rankSteal() {
     return getUtilization().stealPercent() / STEAL_STEP_PERCENT;

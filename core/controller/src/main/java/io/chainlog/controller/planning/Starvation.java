@@ -20,6 +20,9 @@ public final class Starvation {
   /** A wait of this length, or late commits for this long, also pay for a shorter chain. */
   private static final long MAX_DELAY_MS = 400;
 
+  /** Heads do three fifths of a node's work, so their handovers make up for a smaller loss. */
+  private static final int MIN_LEAVING_STEAL_PERCENT = 60;
+
   private final ChainView view;
   private final List<ReplicaView> members;
   private final long waitMs;
@@ -30,7 +33,7 @@ public final class Starvation {
     this.view = view;
     members = view.getRegisteredMembers();
     ReplicaReport report =
-        members.isEmpty() || view.log().isFenced()
+        members.isEmpty() || view.log().isFenced() || hasDiskBacklog()
             ? null
             : members.getFirst().findReport(view.getEpoch());
     // What an append has waited in earlier epochs says nothing about the present members.
@@ -60,7 +63,8 @@ public final class Starvation {
 
   /** Returns whether a starved member stays only because the chain cannot commit without it. */
   boolean needsSpare() {
-    return isOverdue() && members.stream().anyMatch(this::isDue);
+    return isOverdue()
+        && !view.isQuorum(members.stream().filter(member -> !isWorthRemoving(member)).toList());
   }
 
   /** Returns the member that should leave the chain at once, or null. */
@@ -69,7 +73,7 @@ public final class Starvation {
       return null;
     }
     return members.stream()
-        .filter(member -> isDue(member) && canLeave(member))
+        .filter(member -> isWorthRemoving(member) && canLeave(member))
         .max(Comparator.comparing(view::isHead).thenComparingInt(Starvation::getStealPercent))
         .orElse(null);
   }
@@ -88,13 +92,18 @@ public final class Starvation {
   /** The head does not measure the wait of appends in its sockets and in the gateways. */
   private boolean hasBacklogOutsideHead(Placement placement) {
     ReplicaView head = members.getFirst();
-    if (!view.hasBacklog() || view.epochAgeMs() < MAX_DELAY_MS) {
+    if (!view.hasBacklog() || view.epochAgeMs() < MAX_DELAY_MS || hasDiskBacklog()) {
       return false;
     }
     return head.node().health().starvedAlone()
         ? isBottleneck(head.node()) || ChainHealth.isSlow(view, head, Slowness.PRESENT)
         : isBottleneck(head.node())
             && placement.getLoads().getLogLoad(view.getChain().logId()).hasLastingBacklog();
+  }
+
+  /** That explains the wait, whichever member is starved. */
+  private boolean hasDiskBacklog() {
+    return members.stream().anyMatch(member -> member.node().getDiskBacklogMs() >= LATE_DELAY_MS);
   }
 
   /** If few hosts steal, a target is likely to stay better, so the first late report suffices. */
@@ -105,10 +114,13 @@ public final class Starvation {
         && (isOverdue() || (waitMs >= toleratedMs && view.headAgeMs() >= Timeouts.LIVE_MS));
   }
 
-  /** Most starved nodes have enough headroom, and then a wait has another cause. */
+  /**
+   * Most starved nodes have enough headroom, and then a wait has another cause. The median node
+   * does not matter, because half of the nodes may be starved while the others are better.
+   */
   private static boolean isBottleneck(NodeView node) {
     NodeDelay delay = node.getDelay();
-    return node.health().starved()
+    return node.hasHighSteal()
         && (node.isSaturated()
             || (delay.clientMicros() + (long) delay.roundTripMicros()) / 1000 >= LATE_DELAY_MS / 2);
   }
@@ -116,6 +128,14 @@ public final class Starvation {
   /** The appends that wait for an activation have also waited for the previous epoch. */
   private boolean isOverdue() {
     return Math.max(waitMs, lateMs) >= (view.log().isActive() ? MAX_DELAY_MS : MAX_DELAY_MS / 2);
+  }
+
+  /** An overload fills the head's queues, but its credit keeps the uncommitted entries few. */
+  private boolean isWorthRemoving(ReplicaView member) {
+    ReplicaReport head = members.getFirst().findReport(view.getEpoch());
+    return isDue(member)
+        && (getStealPercent(member) >= MIN_LEAVING_STEAL_PERCENT
+            || (head != null && estimateCommitDelayMs(head) >= Timeouts.MAX_TOLERATED_DELAY_MS));
   }
 
   private boolean canLeave(ReplicaView starved) {
@@ -142,14 +162,13 @@ public final class Starvation {
     }
     // If all members are starved, only a vacancy brings a better node.
     return !standbys.isEmpty()
-        || waitMs >= MAX_DELAY_MS
+        || (waitMs >= MAX_DELAY_MS && starved.node().health().starved())
         || (isOverdue() && others.stream().anyMatch(other -> isBetter(other, starved)));
   }
 
   /** A node's figure falls slowly, so a low one has held for seconds. */
   private boolean isBetter(ReplicaView target, ReplicaView starved) {
-    return 2 * getStealPercent(target) <= getStealPercent(starved)
-        || (waitMs >= MAX_DELAY_MS && !target.node().health().starved());
+    return (waitMs >= MAX_DELAY_MS ? 1.5 : 2) * getStealPercent(target) <= getStealPercent(starved);
   }
 
   private static int getStealPercent(ReplicaView replica) {
@@ -158,8 +177,13 @@ public final class Starvation {
 
   /** Below cluster version 5, only the uncommitted entries of a head show its wait. */
   private static long estimateWaitMs(ReplicaReport head) {
-    return head.activity().waitMs() > 0 || head.appendsPerSecond() < LogLoad.MIN_SIGNIFICANT_WORK
-        ? head.activity().waitMs()
+    return head.activity().waitMs() > 0 ? head.activity().waitMs() : estimateCommitDelayMs(head);
+  }
+
+  /** Returns for how long the head's uncommitted entries keep the chain busy at its rate. */
+  private static long estimateCommitDelayMs(ReplicaReport head) {
+    return head.appendsPerSecond() < LogLoad.MIN_SIGNIFICANT_WORK
+        ? 0
         : 1000 * (head.endPosition().offset() - head.commitOffset()) / head.appendsPerSecond();
   }
 }

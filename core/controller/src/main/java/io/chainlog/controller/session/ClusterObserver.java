@@ -99,7 +99,8 @@ public final class ClusterObserver {
             change,
             state.getTopicOfLog(change.log()).value().chainLength(),
             learner -> hasStalled(viewChain(logId, nowMs), learner),
-            nodeId -> healthIndex.getHealth(nodeId, false).starved(),
+            nodeId ->
+                viewNode(Objects.requireNonNull(state.findNode(nodeId)), nowMs).hasHighSteal(),
             member -> hasFailedCopy(viewChain(logId, nowMs).withLog(previous), member),
             nowMs);
   }

@@ -156,7 +156,7 @@ final class LogTimers {
   boolean isAvoided(NodeView node, long nowMs) {
     long remainingMs = avoidanceEndTimesMs.getOrDefault(node.getIdentity(), nowMs) - nowMs;
     return remainingMs > 0
-        && (node.health().starved() || node.uptimeMs() >= Timeouts.AVOIDANCE_MS - remainingMs);
+        && (node.hasHighSteal() || node.uptimeMs() >= Timeouts.AVOIDANCE_MS - remainingMs);
   }
 
   long measureHeadAgeMs(long nowMs) {
