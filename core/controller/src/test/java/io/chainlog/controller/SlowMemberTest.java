@@ -6,6 +6,7 @@ import io.chainlog.cluster.Suspicion.Severity;
 import io.chainlog.cluster.Suspicion.Slowness;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.NodeStatus;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SlowMemberTest {
@@ -16,9 +17,18 @@ class SlowMemberTest {
   private final ModelNode middle = cluster.getMember(1);
   private final ModelNode tail = cluster.getMember(2);
 
+  /** A member of a log without appends is never replaced for slowness. */
+  @BeforeEach
+  void startAppends() {
+    cluster.appendRatesByLogId.put(0, 10L);
+  }
+
   @Test
   void gathersNoHeadsOnOneNode() {
     var denseCluster = ModelCluster.startCluster(6, 64, 0);
+    for (int logId = 0; logId < 64; logId++) {
+      denseCluster.appendRatesByLogId.put(logId, 10L);
+    }
     denseCluster.nodes.subList(0, 3).forEach(node -> pauseBriefly(denseCluster, node));
     var headCounts = denseCluster.getStatus().nodes().stream().map(NodeStatus::headCount).toList();
     denseCluster.nodes.subList(3, 5).forEach(node -> node.slowness = Slowness.LASTING);

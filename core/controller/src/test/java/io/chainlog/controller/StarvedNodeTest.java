@@ -134,6 +134,45 @@ class StarvedNodeTest extends LoadFixture {
     cluster.waitUntil(200, () -> !cluster.getMemberIds().contains(starved.id));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keepsStarvedMemberWhileAppendsWaitForADisk(int memberIndex) {
+    startBusyLog(7);
+    cluster.getMember(2).diskBacklogMs = 1000;
+    cluster.runFor(200);
+    starveNode(cluster.getMember(memberIndex), 60);
+    setCommitLag(20_000);
+
+    cluster.runFor(5000);
+
+    assertThat(cluster.getChanges()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keepsSlowMemberOfALogWithoutAppends(int memberIndex) {
+    startBusyLog(7);
+    cluster.appendRatesByLogId.put(0, 0L);
+    cluster.runFor(200);
+    cluster.getMember(memberIndex).slowness = Suspicion.Slowness.PRESENT;
+
+    cluster.runFor(5000);
+
+    assertThat(cluster.getChanges()).isEmpty();
+  }
+
+  @Test
+  void keepsStarvedHeadIfTheOtherMembersAreSaturated() {
+    startBusyLog(7);
+    cluster.nodes.forEach(node -> node.setUtilization(4, 95, 0));
+    starveNode(cluster.getMember(0), 60);
+    setCommitLag(20_000);
+
+    cluster.runFor(10_000);
+
+    assertThat(cluster.getChanges()).isEmpty();
+  }
+
   @Test
   void keepsMembersIfAllNodesAreStarved() {
     startBusyLog(6);

@@ -231,9 +231,10 @@ public final class ChainHealth {
         && view.isBusy();
   }
 
-  /** Returns whether it is slow, and its mean delay outweighs the cost of a change. */
+  /** Returns whether it slows appends, and its mean delay outweighs the cost of a change. */
   boolean isWorthReplacing(ReplicaView member) {
-    return isSlow(member, Slowness.PRESENT)
+    return view.getAppendsPerSecond() > 0
+        && isSlow(member, Slowness.PRESENT)
         && countReporters(
                 view,
                 member,

@@ -54,6 +54,7 @@ public final class Starvation {
       return null;
     }
     return health.getRetainedMembers().stream()
+        .filter(ReplicaView::hasDeduplicationState)
         .filter(member -> isBetter(member, head) && ChainPlanner.canBecomeHead(view, member))
         .filter(
             member -> member.node().acceptsHeadRole() && placement.hasHeadCapacity(member.getId()))
@@ -168,7 +169,8 @@ public final class Starvation {
 
   /** A node's figure falls slowly, so a low one has held for seconds. */
   private boolean isBetter(ReplicaView target, ReplicaView starved) {
-    return (waitMs >= MAX_DELAY_MS ? 1.5 : 2) * getStealPercent(target) <= getStealPercent(starved);
+    return !target.node().isSaturated()
+        && (waitMs >= MAX_DELAY_MS ? 1.5 : 2) * getStealPercent(target) <= getStealPercent(starved);
   }
 
   private static int getStealPercent(ReplicaView replica) {
