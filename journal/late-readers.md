@@ -23,7 +23,7 @@ At full size the worst delivery took 14 s, and on one log of 21,000 appends/s a 
 
 The *simulator* figures below have a log of 27 MB/s, three readers with the client's defaults, round trips of 6 to 12 ms and uplinks of 250 MB/s, unless stated. A *stall* limits a follower's input to 1 MB/s for 20 to 100 ms.
 `measure-late-readers` runs real processes, without TLS, behind a tunnel that delays packets and stalls machines. On three shared cores at 20 MB/s, with a replay, uplinks of 800 Mbit/s and 15% of stalls,
-a pause of the readers of 0.5 s left them 4 to 6 s behind for the rest of one run. A second run of the same build recovered.
+pauses of the readers of 0.5 and 3 s left them 4 to 6 s behind for the rest of one run. A second run of the same build recovered.
 
 Failovers were not the cause. In the simulator, a frozen or crashed head, middle or tail cost readers at most 23 ms more than appends, before any change.
 A fault only pushed a reader out of the cache, and it then could not return. There were six reasons.
@@ -76,6 +76,41 @@ An interval must contain a whole credit, so a device on a narrow link discards l
 
 Five seeds of 14 s for each case, after the changes. With `HeavyTailedNoise` at four times its measured frequency, the worst delivery exceeded the worst append by at most 17 ms, or 57 ms through gateways. With `StealingHosts` it was 10 ms.
 Readers that were paused for two thirds of the time, for up to 0.6 s at once, waited at most 0.63 s longer than appends. So what remains of a late delivery is a late append, or the reader's own machine.
+
+## Real processes
+
+`measure-late-readers` at 27 MB/s with entries of 8 KiB, without TLS, on 10 or 11 cores of a 32-core AMD EPYC machine; every member syncs. Three alternating runs of 23b59237 and 3bcb74fc.
+The later build also has other changes of the failure policy. Cells are the phase's worst delivery, and its worst append in parentheses, in ms.
+
+| Setting and fault | 23b59237 | 3bcb74fc |
+| --- | --- | --- |
+| Round trips of 8 ms: the readers pause for 3 s | 3,047 (71); 3,146 (59); 3,031 (53) | 3,031 (54); 3,047 (50); 3,031 (55) |
+| The head crashes | 205 (152); 295 (167); 262 (190) | 216 (173); 249 (182); 241 (165) |
+| Also a replay, uplinks of 1,100 Mbit/s, and each node stalled for 15% of the time: the readers pause for 0.5 s | **4,620** (1,343); 590 (557); 631 (457) | 721 (705); 762 (754); 655 (643) |
+| They pause for 3 s | 4,391 (954); 3,588 (1,589); 3,588 (934) | 3,064 (684); 3,293 (995); 3,293 (823) |
+| The head freezes 8 s later | 1,556 (1,548); **2,212** (1,245); **3,883** (1,303) | 1,303 (1,262); 1,229 (1,212); 852 (799) |
+| Those stalls at round trips of 14 ms, without a replay or a cap: the readers pause for 3 s | 3,490 (545); 3,162 (1,065); 3,293 (319) | 3,260 (795); 3,211 (856); 3,228 (770) |
+
+A reader that is still late when the pause of 3 s begins has both in the earlier phase's figure, as in the 4,620.
+
+In the last row the appends' p99 rose from 249-449 ms to 647-688, and I suspected the catch-up from the cache. So I compared one later build with and without only the changes to pacing and moves, three times each.
+
+| Phase with the pause of 3 s, ms | Without | With | With, and readers in the cache paced too |
+| --- | --- | --- | --- |
+| Round trips of 14 ms: append p99 in runs without a new epoch | 729; 664; 643; 643 | 782; 676; 668 | 655; 655 |
+| Replay and capped uplinks: append p99 | 745; 1,057; 905 | 860; 791; 934 | |
+| Its median delivery | 2,802; 2,490; 3,113 | 1,589; 1,581; 1,556 | |
+| Its worst delivery | 3,801; 4,080; 4,850 | 3,998; 3,293; 3,457 | |
+
+So the guess was wrong. The stalls are seeded, and the lower figures belong to runs in which a removal had changed the chain. Pacing the cache gains nothing measurable, and was not kept.
+
+## What stands in the way
+
+On separate machines, after 5 s at twice the cluster's capacity, one log's readers were 18 s late. Its three readers shared one load machine, needed about 220 MB/s, and caught up at about 270 while that machine was 20% idle.
+I infer that its tunnel was the limit. The other logs' worst delivery was 10.8 s, and the worst append 9.2 s.
+
+Three of those logs needed 5 s more to catch up, because the allowance follows the log's present rate, which had fallen to a fifth. An allowance by the rate of the backlog itself would be faster,
+but would leave the replay of a freshly loaded log unpaced. It was not built.
 
 ## Packets between nodes
 
