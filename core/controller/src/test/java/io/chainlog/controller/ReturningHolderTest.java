@@ -179,6 +179,23 @@ class ReturningHolderTest extends LoadFixture {
   }
 
   @Test
+  void handsOverToNoSpareWhoseCopyIsDeferred() {
+    cluster = ModelCluster.startCluster(6, 1, LOG_BYTES);
+    cluster.nodes.forEach(node -> node.importsHighestIdsFirst = true);
+    ModelNode middle = cluster.getMember(1);
+    ModelNode tail = cluster.getMember(2);
+    tail.diskStalled = true;
+    cluster.waitUntil(5000, () -> cluster.getChanges().size() == 2);
+    assertThat(cluster.getChanges().getLast().reason()).endsWith("deferred for a holder");
+
+    middle.slowness = Slowness.LASTING;
+    cluster.runFor(1000);
+    middle.reportsLateClients = true;
+    cluster.runFor(5000);
+    assertThat(cluster.getChanges()).hasSize(2);
+  }
+
+  @Test
   void restoresDistinctRacksIfHolderStaysDown() {
     startLog(Labels.RACKS, LOG_BYTES);
     selectFollower().killProcess();

@@ -238,10 +238,18 @@ final class ChainPlanner {
         hasJoined = true;
         members.add(learner);
         reasons.add(
-            "%s joins with %d bytes to copy"
-                .formatted(learner.getId(), view.estimateBytesToCopy(learner)));
+            "%s joins with %d bytes to copy%s"
+                .formatted(
+                    learner.getId(),
+                    view.estimateBytesToCopy(learner),
+                    isCopyDeferred(learner) ? ", deferred for a holder" : ""));
       }
     }
+  }
+
+  private boolean isCopyDeferred(ReplicaView learner) {
+    return !view.lacksSpace(learner)
+        && view.getChain().repairs().getCopyStartOffset(learner.getId()) > 0;
   }
 
   private Severity getAdmissionLimit() {

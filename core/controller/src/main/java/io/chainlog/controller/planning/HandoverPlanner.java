@@ -48,6 +48,8 @@ final class HandoverPlanner {
         faultReport == HeadFaultReport.UNREACHABLE && view.headAgeMs() >= Timeouts.NEW_HEAD_MS;
     return health.getRetainedMembers().stream()
         .filter(member -> !view.isHead(member) && ChainPlanner.canBecomeHead(view, member))
+        // The next epoch would return the role.
+        .filter(member -> member.hasDeduplicationState() || !head.hasDeduplicationState())
         .filter(
             member ->
                 acceptsAnyTarget
