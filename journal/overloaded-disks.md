@@ -44,7 +44,10 @@ Simulator: 12 nodes, 8 logs (Zipf 0.4) with standbys, 1,250 devices, entries of 
 
 Real processes: `measure-capped-disks`, with all 12 nodes on 4 cores of a busy virtual machine, one ext4 disk, every member syncing, and cgroup caps of 8 MiB/s.
 
-REAL_RESULTS
+| Build | Share of the capacity | Reconfigurations | Bytes written for one acknowledged |
+| --- | --- | --- | --- |
+| 7892a5a0 | 63% | 7 | 4.26 |
+| With these changes | 95% | 0 | 3.18 |
 
 On separate machines, f6b1b4c3 removed no member for its disk, but acknowledged only 19,700 a second. `Starvation` blamed stolen time for the wait and shortened two chains, and one disk was idle. It now ignores a wait that a backlog explains.
 
