@@ -44,4 +44,4 @@ It had 1,054 epochs in 140 s on 88 nodes, and collapsed at 700,000 appends/s.
 | Some member failed every few seconds, which stopped all moves of heads. With many logs on a node, no neighbour was 40% better either. | A lasting backlog ignores failures of other logs, and a head may move to any member that stays relaxed and below its source. |
 | The leader planned each log with a backlog at every poll. | It does so when the report changes, or while commits are late. |
 
-`StarvedNodeTest` covers the rules in the planners' model. The simulator has no stolen time, and the logs of that run cannot be replayed, because they lack the polls.
+The logs of that run cannot be replayed, because they lack the polls. [One rule](starved-member-wait.md) has since replaced these.

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the wait behind a starved member, which answers in time and so counts as busy. It loses
  * its role once the log's appends have waited long enough, if a better node exists. Neither a
- * backlog nor the log's backoff protects it. See {@code journal/stolen-time.md}.
+ * backlog nor the log's backoff protects it. See {@code journal/starved-member-wait.md}.
  */
 public final class Starvation {
   /** Commits are late from this wait. Twice that pays for a swap or a handover. */
