@@ -34,10 +34,6 @@ final class RequestChunk {
   /** The bytes of all frames, including those that were decoded for {@code actions}. */
   private int usedBytes;
 
-  static boolean isBelowCapacity(int eventCount, int byteCount) {
-    return eventCount < MAX_EVENT_COUNT && byteCount < CAPACITY_BYTES;
-  }
-
   boolean hasCapacity(int frameBytes) {
     return eventCount < MAX_EVENT_COUNT && usedBytes + frameBytes <= CAPACITY_BYTES;
   }

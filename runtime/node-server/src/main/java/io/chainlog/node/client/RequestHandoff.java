@@ -78,24 +78,17 @@ final class RequestHandoff {
     }
   }
 
-  /**
-   * The core's queue holds about one full chunk's work at a time, so a backlog delays no timer and
-   * no sync. Small chunks share a task, or each would wait for all other tasks of a busy core.
-   */
+  /** The core's queue holds one chunk at a time, so a backlog delays no timer and no sync. */
   private void dispatchNextChunk() {
-    int eventCount = 0;
-    int byteCount = 0;
-    for (RequestChunk chunk;
-        RequestChunk.isBelowCapacity(eventCount, byteCount)
-            && (chunk = submittedChunks.poll()) != null; ) {
-      byteCount += chunk.getUsedBytes();
-      eventCount += dispatchChunk(chunk);
+    RequestChunk chunk = submittedChunks.poll();
+    if (chunk != null) {
+      dispatchChunk(chunk);
     }
     dispatchScheduled.set(false);
     notifyCore();
   }
 
-  private int dispatchChunk(RequestChunk chunk) {
+  private void dispatchChunk(RequestChunk chunk) {
     int byteCount = chunk.getUsedBytes();
     long waitNanos = System.nanoTime() - chunk.openNanos;
     int eventCount = chunk.dispatchEvents(dispatcher, appendView);
@@ -106,7 +99,6 @@ final class RequestHandoff {
     // The most recently used chunk is the one most likely to be in a CPU cache.
     freeChunks.addFirst(chunk);
     chunkPermits.release(countPermits(byteCount));
-    return eventCount;
   }
 
   private void acquirePermits(int permitCount) {
