@@ -34,11 +34,13 @@ The small copy saturates its cores, and equal runs of it differ by a factor of t
 | Logs with a suspected member are planned first, in pipelined groups of 96 | Above 256 changed logs nothing was pipelined, and failovers waited for other logs' plans. | The first row above, together with the next two |
 | Large commands are compressed | The JDK's AES-GCM has no intrinsics under the quick compiler: 56 ms of processor time for 180 logs and two followers. | Not measured alone |
 | `NodeIdentity.equals` and the list of members without method handles and streams | 10 to 15% of the planning | Not measured alone |
-| Route answers share one rate on a node | Each log had its own, so a node sent over 10,000 at once, and got as many new polls. | WRESULT |
-| Urgent polls take at most 5% of the core thread | Each replica requested one, every 2 ms, with all reports. | From 10 to 13% of the core thread to 4%. PRESULT |
-| Small chunks of requests share a task | Each of up to 16 waited for a whole rotation of the core's queue. | HRESULT |
+| Route answers share one rate on a node | Each log had its own, so a node sent over 10,000 at once, and got as many new polls. | None in the small copy, which has a sixth of the clients: 806 and 868 ms against 675 and 692. Kept for the generator's delay above, which no other change explains. |
+| Urgent polls take at most 5% of the core thread | Each replica requested one, every 2 ms, with all reports. | From 10 to 13% of the core thread to 4%. The worst append was 610 and 737 ms against 675 and 692. |
 
-Reverted: marking a log only for suspicions about its members and learners, and not its former ones. Nodes stop reporting a former member, so it had nothing to save.
+| Reverted | Why |
+| --- | --- |
+| Small chunks of requests share a task, so that each of 16 does not wait for a rotation of the core's queue | 839 and 1,228 ms against 675 and 692. The first table was measured with it. |
+| A suspicion marks a log only if it is about a member or learner, and not a former one | By reading, nodes stop reporting a former member, so it had nothing to save. |
 
 ## What stands in the way
 
