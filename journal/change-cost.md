@@ -1,6 +1,6 @@
 # A change must save more than it costs
 
-The rules are in [docs/failure-detection.md](../docs/failure-detection.md#the-cost-of-a-change).
+The rules are in [docs/failure-detection.md](../docs/failure-detection.md#the-cost-of-a-change). Since 1.3.0, [a learned term](learned-tolerance.md) adds to this cost.
 
 ## Problem
 

@@ -48,8 +48,7 @@ public final class HeavyTailedNoise {
   /**
    * Starts the delays on the present machines.
    *
-   * @param intensity multiplies their frequency; 1 resembles the machines of
-   *     journal/real-machines.md
+   * @param intensity multiplies their frequency; see journal/learned-tolerance.md
    */
   public void startNoise(double intensity) {
     for (SimulatedNode node : cluster.getNodes()) {

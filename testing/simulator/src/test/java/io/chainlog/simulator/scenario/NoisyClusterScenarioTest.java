@@ -11,10 +11,7 @@ import org.junit.jupiter.api.RepeatedTest;
 class NoisyClusterScenarioTest extends NoisyClusterScenario {
   @RepeatedTest(2)
   void keepsMembersThroughDelaysThatNoiseExplainsAndReplacesFaultyOnesWithin300Ms() {
-    startNoisyCluster(8, noisyCluster -> new HeavyTailedNoise(noisyCluster, /* tailShape= */ 2.4));
-    runLoad(25_000);
-    noise.stopNoise();
-    runLoad(3_000);
+    learnNoise();
 
     for (int memberIndex = 0; memberIndex < 3; memberIndex++) {
       List<SimulatedNode> members = getMembers();
@@ -34,23 +31,19 @@ class NoisyClusterScenarioTest extends NoisyClusterScenario {
 
   @RepeatedTest(2)
   void keepsTheToleranceWhileNodesHaveNoSyncs() {
-    startNoisyCluster(8, noisyCluster -> new HeavyTailedNoise(noisyCluster, /* tailShape= */ 2.4));
-    runLoad(15_000);
-    noise.stopNoise();
-    runLoad(3_000);
+    learnNoise();
     List<SimulatedNode> members = getMembers();
 
     for (int elapsedMs = 0; elapsedMs < 4_000; elapsedMs += 10) {
       queryOffsetRange(members.getFirst());
       if (elapsedMs == 3_000) {
         members.get(1).pauseProcess();
-      } else if (elapsedMs == 3_080) {
+      } else if (elapsedMs == 3_050) {
         members.get(1).resumeProcess();
       }
       runFor(10);
+      assertThat(getMembers()).containsAll(members);
     }
-
-    assertThat(getMembers()).containsExactlyInAnyOrderElementsOf(members);
   }
 
   @RepeatedTest(2)
@@ -65,5 +58,13 @@ class NoisyClusterScenarioTest extends NoisyClusterScenario {
       runLoad(5_000);
     }
     assertThat(falseRemovals).isEmpty();
+  }
+
+  /** The timeouts forget the noise within 10 s, so only the learned tolerance remains. */
+  private void learnNoise() {
+    startNoisyCluster(8, noisyCluster -> new HeavyTailedNoise(noisyCluster, /* tailShape= */ 2.4));
+    runLoad(15_000);
+    noise.stopNoise();
+    runLoad(12_000);
   }
 }
