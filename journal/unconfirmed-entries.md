@@ -47,4 +47,8 @@ These ways to narrow that were examined by reading, and none was built:
 | Write the commit offset with the next round of any log | It shortens the interval from 250 ms to one round only on a busy node, for one more record with each batch of a slow log. |
 | Sync the commit offset as soon as the disk is idle | The next append can wait behind that sync, and a crash directly after the acknowledgement still precedes it. |
 
+Seed 540139 on d6f59ff7 is another instance, and the random runs report it as a violation of P1. In a chain of two, the head restarted and led a new epoch, which never reached the survivor.
+Both then lost power, and the head lost its disk. No entry can have committed without the survivor, but a survivor that has restarted may run on a rolled-back disk, so seven committed entries were given up.
+The checker permits this loss only after a change of the head's storage, and was left as it is. The identity of the survivor's files could narrow it; that was not built.
+
 The request ids of hidden entries stay in the client index. They count for a client's highest id, and once the entries are trimmed, a retry gets `REQUEST_EXPIRED`.
