@@ -21,7 +21,7 @@ So a log without a standby still starts a copy to a spare when a member stays do
 
 **Problem:** the rule above covered full chains. On separate machines a stall of 106 ms still made a spare copy the busiest log.
 A simulation counted the replicas that grew by over 16 MiB: logs of about 50 MB on 4 to 9 nodes, with and without sites, twice the usual `HeavyTailedNoise`, and ten pauses, stalls, slow spells or restarts of 0.15 to 6 s on members and standbys in turn.
-16 seeds had 13 such copies. The first three changes below left 2 in the eight seeds that had had any, and the fourth none in those two. Racks, and logs of 2 TB, ran only in the planners' model.
+16 seeds had 13 such copies. The first three changes below left 2 in the eight seeds that had them, and the fourth none in those two. Racks, and logs of 2 TB, ran only in the planners' model.
 
 | Cause | Now |
 | --- | --- |

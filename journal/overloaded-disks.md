@@ -46,8 +46,8 @@ Real processes: `measure-capped-disks`, with all 12 nodes on 4 cores of a busy v
 
 | Build | Share of the capacity | Reconfigurations | Bytes written for one acknowledged |
 | --- | --- | --- | --- |
-| 7892a5a0 | 63% | 7 | 4.26 |
-| With these changes | 95% | 0 | 3.18 |
+| 7892a5a0, three runs | 63%; 59%; 64% | 7; 21; 3 | 4.26; 4.82; 4.32 |
+| a706fd1a, alternating with the last two of those | 95%; 95%; 95% | 0; 0; 0 | 3.19; 3.17; 3.18 |
 
 On separate machines, f6b1b4c3 removed no member for its disk, but acknowledged only 19,700 a second. `Starvation` blamed stolen time for the wait and shortened two chains, and one disk was idle. It now ignores a wait that a backlog explains.
 
