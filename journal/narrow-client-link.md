@@ -19,3 +19,5 @@ The simulator did not show either cause: it narrows a machine's whole inbound li
 `rolling-restart.json` had worst waits of 365 to 614 ms, and the generator was about as late. Its sizing assumed 30 µs for an append, and gave it two threads for 20,000 appends/s.
 With TLS and without the optimizing compiler an append takes [about 95 µs](sparse-links.md#the-generator), so both threads were nearly saturated before any restart added its handshakes.
 The sizing now counts that cost, and the connections to new followers, which gives four threads. A starting JVM's warm-up, the other suspect, was not examined.
+
+[Later changes](late-client-reports.md) replace the rules of the first section.

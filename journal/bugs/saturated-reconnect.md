@@ -45,3 +45,4 @@
   A least window of 32 or 64 appends left waits of 4.5 to 5.9 s.
 - **Open:** The drain takes longer than its target of about 10 s, and at 11,200/s it did not end within 16 s. In one of nine runs, two heads handed over after the reconnect as not reached by their clients.
   The balancer caused up to three epochs in a run, also during the backlog. `300-processes.json` removed members during its warm-up in its one run, and was not repeated.
+- **In 1.3.0:** The drain still takes 11 to 12 s. [Its profile](../backlog-drain.md) has the limit and what was tried.
