@@ -164,6 +164,8 @@ class DamagedDirectoryTest {
 
       group.startAll();
       group.assertNothingLost();
+      // A running replica deletes files, which would fail the directory walk.
+      group.stopAll();
       assertThat(findFile(group.getDirectory("c0"), "damaged-\\d+")).isNotEmptyDirectory();
     }
   }
