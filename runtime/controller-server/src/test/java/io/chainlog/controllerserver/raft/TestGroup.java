@@ -177,6 +177,8 @@ final class TestGroup implements AutoCloseable {
           assertThat(member.commands.stream().distinct().toList()).as(id).isEqualTo(acknowledged);
           assertThat(member.failure).as(id).isNull();
           waitUntil(() -> member.replica.getStatus().caughtUp());
+          // A replica that stops before it has deleted this marker counts as having lost entries.
+          waitUntil(() -> Files.notExists(getDirectory(id).resolve("refilling")));
         });
   }
 
