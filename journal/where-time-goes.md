@@ -92,7 +92,40 @@ Both history checks passed. [The next size](next-size.md) has its own entry. The
 
 The faults' rows cover appends due within 1 s of the fault; those of the first table cover whole phases. The stages are means of 10 to 15 s inside the phase without a fault.
 
-## What stands in the way
+## Before the release of 1.3.0, `a706fd1a`
+
+`full-size-faults.json`, one run of each build on the same machines, of the sizes above. [The manual](../docs/performance.md#full-load) has the worst appends by load machine, and [the limits](limits-on-separate-machines.md) what stands in the way now.
+The floor was not measured again, so the limits are those of the table above.
+
+| Without a fault | `a706fd1a` | 1.2.0 | Limit |
+| --- | --- | --- | --- |
+| Machines that lost over a core | 162 of 213 | 153 | |
+| **An append**, ms: median; mean; slowest 1% | 45; 59; over 234 | 42; 47; over 141 | 10 |
+| Generator late | 1.2 | 1.1 | 0 |
+| Device to gateway and back, as the remainder | 18.9 | 10.4 | 3 |
+| In the gateway: coalescing; response | 4.8; 1.8 | 5.2; 1.2 | 0.1 |
+| Gateway to head and back | 11.0 | 8.7 | 3 |
+| In the head: read and seal; response | 2.0; 0.6 | 2.1; 0.5 | 0.1 |
+| The head's sync, and the rest of the chain | 2.0 + 16.6 | 1.6 + 16.6 | 4.5 |
+| **Worst append by load machine**, ms: half; 90%; last | 872; 1,044; 1,507 | 528; 647; 750 | 19 to 53 |
+| **Share of processor time**, %: computing; sending; idle for disk; idle; stolen | | | |
+| Nodes | 17; 19; 3; 46; 14 | 16; 18; 2; 47; 16 | |
+| Gateways | 12; 26; 0; 52; 10 | 11; 26; 0; 54; 8 | |
+| Load machines | 19; 20; 0; 45; 16 | 18; 22; 0; 51; 9 | |
+| Share of the slowest 1% on the six most starved load machines | 52% | 43% | |
+
+| With a fault, ms: until the new epoch; worst append of the changed logs on the median load machine | `a706fd1a` | 1.2.0 | Limit |
+| --- | --- | --- | --- |
+| A middle pauses | 170; 635 | 90; 659 | About 50 |
+| A head freezes | 120; 494 | 60; 366 | About 70 |
+| A head crashes | 30; 348 | 20; 193 | |
+| A tail and the controller leader crash | 130; 330 | 1,080; 1,447 | |
+
+**Why the last were last.** Without a fault, the waits over 0.6 s belong to single load machines, the worst of which lost over half of their time, or to one log with a member that lost about 70%.
+With a fault, the decision takes a quarter of the wait or less. After the pause, the busiest log stayed 0.7 to 0.9 s behind for the next second, so its members had little capacity beyond its load.
+The new build's slower hop between device and gateway coincides with more steal on the load machines. One run of each cannot rule out the changed client.
+
+## What stood in the way in 1.2.0
 
 The median is three times the limit at full size, and a failover five to six times. Neither is within twice.
 
