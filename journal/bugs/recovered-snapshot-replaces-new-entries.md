@@ -7,4 +7,6 @@
 - **Rejected:** Giving the compacted log a gap when its snapshot log finds later pages. It can have resumed by then, so every cold start would have to wait for both searches.
 - **Test:** `LogCompactorTest.abandonsUntrimmedSnapshotThatALostEndOfItsOwnLogFollows`.
 - **Rerun:** All keys keep their values, before and after the next compaction.
-- **Cost:** A pending compaction is repeated after a restore or a lost end of the snapshot log.
+- **Cost:** A pending compaction is repeated after a lost end of the snapshot log.
+- **Regression:** The first fix also abandoned the snapshot after a restore whose last object preceded the trim, so superseded values returned until the next compaction. `ArchiveRestoreIT.restoresACompactedTopic` failed in one of three CI runs.
+  A snapshot now stays if the compacted log has a later lost end too; `keepsUntrimmedSnapshotIfBothLogsHaveALaterLostEnd` tests that. It would stay wrongly if that log first assigned all its offsets again, and then lost its end before the next compaction.

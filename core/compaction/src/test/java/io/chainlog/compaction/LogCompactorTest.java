@@ -254,6 +254,27 @@ final class LogCompactorTest {
     abandonsUntrimmedSnapshotThatEndsInALostEnd(/* hasPreviousSnapshot= */ false);
   }
 
+  /** A restore from the archive gives both logs a lost end, and can precede the last trim. */
+  @Test
+  void keepsUntrimmedSnapshotIfBothLogsHaveALaterLostEnd() {
+    changeSetting("max.compaction.lag.ms", "0");
+    appendKeys(2);
+    appendValue("last", 1);
+    compactAfter(HOUR_MS);
+    appendValue("key-0", 1);
+    appendValue("key-1", 1);
+    cluster.timeMs += HOUR_MS;
+    assertThat(runStep()).isEqualTo(Step.SNAPSHOT);
+    for (var log : List.of(cluster.log, cluster.snapshots)) {
+      log.gaps.add(new LogGap(log.endOffset, 1000, LogGap.Kind.END));
+      log.endOffset = 1000;
+    }
+
+    assertThat(reader.readEntries(LOG, 0, 1).join().entries())
+        .map(entry -> new String(entry.getKey(), UTF_8))
+        .containsExactly("last");
+  }
+
   /**
    * The disks have returned to an image, and only the snapshot log was recovered from the archive.
    */

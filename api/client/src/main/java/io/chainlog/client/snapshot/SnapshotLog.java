@@ -24,8 +24,8 @@ public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifes
    * Like {@link #fetchState(LogSource, LogName)}, but returns to the previous snapshot if the
    * newest one still awaits its trim and was made from entries that the log has since given up. It
    * would serve those entries, and lack the values that they replaced. A later lost end of the
-   * snapshot log counts too: the archive may have returned pages to a cluster that was rolled back,
-   * and whose log has assigned their offsets again.
+   * snapshot log alone counts too: the archive may have returned pages to a cluster that was rolled
+   * back, and whose log has assigned their offsets again.
    *
    * @param compactedOffset what the log reported before this call
    */
@@ -75,7 +75,7 @@ public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifes
     }
     return usesLostEntry.thenCompose(
         isUsed ->
-            isUsed || precedesLostEnd()
+            isUsed || isRecoveredWithoutItsLog(logRange)
                 ? selectPreviousState(source, logRange, /* requiresCoverage= */ !isUsed)
                 : CompletableFuture.completedFuture(this));
   }
@@ -100,10 +100,15 @@ public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifes
                 requiresCoverage && !selected.coversOffset(compactedOffset) ? this : selected);
   }
 
-  private boolean precedesLostEnd() {
+  /** A restore gives the compacted log a later lost end too, and assigns no offset again. */
+  private boolean isRecoveredWithoutItsLog(LogRange logRange) {
+    return hasLostEndFrom(range, manifest.endPageOffset())
+        && !hasLostEndFrom(logRange, manifest.endOffset() + 1);
+  }
+
+  private static boolean hasLostEndFrom(LogRange range, long offset) {
     return range.gaps().stream()
-        .anyMatch(
-            gap -> gap.kind() == LogGap.Kind.END && gap.fromOffset() >= manifest.endPageOffset());
+        .anyMatch(gap -> gap.kind() == LogGap.Kind.END && gap.fromOffset() >= offset);
   }
 
   /**
