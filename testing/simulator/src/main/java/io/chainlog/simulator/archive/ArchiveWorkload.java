@@ -58,6 +58,7 @@ public final class ArchiveWorkload implements AutoCloseable {
   private long nextRepairNanos;
   private boolean isEnabled;
   private boolean hasFaults;
+  private boolean damagesObjects = true;
   private boolean hasInjectedDamage;
   private boolean isRemoving;
   private boolean isTrimming = true;
@@ -99,6 +100,11 @@ public final class ArchiveWorkload implements AutoCloseable {
 
   public boolean isEnabled() {
     return isEnabled;
+  }
+
+  /** A damaged object waits for the operator. All other faults go on. */
+  public void stopDamagingObjects() {
+    damagesObjects = false;
   }
 
   public void setTrimming(boolean value) {
@@ -338,8 +344,8 @@ public final class ArchiveWorkload implements AutoCloseable {
       case 4 -> setStoreFaults(new FaultyObjectStore.StoreFaults(1, 0));
       case 5 -> setStoreFaults(new FaultyObjectStore.StoreFaults(0.05, 0));
       case 6 -> {
-        setStoreFaults(new FaultyObjectStore.StoreFaults(0, 0.3));
-        hasInjectedDamage = true;
+        setStoreFaults(new FaultyObjectStore.StoreFaults(0, damagesObjects ? 0.3 : 0));
+        hasInjectedDamage |= damagesObjects;
       }
       default -> setStoreFaults(FaultyObjectStore.StoreFaults.NONE);
     }

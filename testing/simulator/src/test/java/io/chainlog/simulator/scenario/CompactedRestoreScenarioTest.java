@@ -98,6 +98,20 @@ final class CompactedRestoreScenarioTest extends ArchivedScenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void compactsWhileTheStoreAndTheArchiversFail() {
+    archive.stopDamagingObjects();
+    workload = new CompactionWorkload(cluster, operator, CONFIG, "", KEY_BYTES);
+    log = workload.getLog();
+    workload.startCompactors();
+    workload.startLoad();
+
+    waitUntil("compactions have passed 400", () -> log.getTrimOffset() > 400);
+
+    workload.stopLoad();
+    workload.close();
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void restoresTheKeysOfAnEarlierTime() {
     runWorkload(KEY_BYTES, 400, /* awaitsRepairs= */ false);
     restoreAndCheck(log.getEntry(loop.getRandom().nextInt(50, 400)).batch().getTimestampMs());
