@@ -260,11 +260,31 @@ class ArchiveRestoreTest extends ArchiveFixture {
     log.uploadAll(store);
     var former = new RestoreSource(store, log.createJob().topic());
     var latest = new RestoreSource(newStore, former.topic());
-    assertThat(latest.selectLonger(former)).isSameAs(former);
+    assertThat(latest.selectLonger(former, Long.MAX_VALUE)).isSameAs(former);
 
     moved.appendGap(1000);
     moved.uploadAll(newStore);
-    assertThat(latest.selectLonger(former)).isSameAs(latest);
+    assertThat(latest.selectLonger(former, Long.MAX_VALUE)).isSameAs(latest);
+  }
+
+  @Test
+  void selectsTheFormerArchiveForATimeBeforeATrimAndAMove() {
+    log.appendBatches(3);
+    long untilMs = log.batches.getLast().getTimestampMs() + 5;
+    log.appendBatches(3);
+    log.uploadAll(store);
+    ModelLog moved = log.copyLog(2);
+    moved.trimOffset = moved.archiveStartOffset = moved.archivedOffset = 6;
+    moved.digest = "";
+    moved.archiveTimeMs = log.batches.getLast().getTimestampMs() + 5;
+    moved.appendBatches(1);
+    var newStore = new MemoryObjectStore();
+    moved.uploadAll(newStore);
+    var former = new RestoreSource(store, log.createJob().topic());
+    var latest = new RestoreSource(newStore, moved.createJob().topic());
+
+    assertThat(latest.selectLonger(former, untilMs)).isSameAs(former);
+    assertThat(latest.selectLonger(former, moved.archiveTimeMs + 1)).isSameAs(latest);
   }
 
   @Test

@@ -52,6 +52,7 @@ final class ModelLog implements ClusterConnection {
   long historyId = 1;
   long trimOffset;
   long archiveStartOffset;
+  long archiveTimeMs;
   long archivedOffset;
   long nextRequestId;
   String digest = "";
@@ -129,7 +130,12 @@ final class ModelLog implements ClusterConnection {
         new TopicDescriptor(topicName, LOCATION.topicId(), List.of(0), 3, 2, 0, 0)
             .withArchive(
                 new ArchiveSettings(
-                    "s3://bucket", 1, 0, List.of(archiveStartOffset), List.of(), false));
+                    "s3://bucket",
+                    1,
+                    archiveTimeMs,
+                    List.of(archiveStartOffset),
+                    List.of(),
+                    false));
     boolean isConfirmed = reportedHistoryId == historyId;
     return new UploadJob(
         clusterId,

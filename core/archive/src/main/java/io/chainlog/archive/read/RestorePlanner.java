@@ -26,10 +26,7 @@ public final class RestorePlanner {
    * @throws IllegalArgumentException if all of those have expired
    */
   public static RestoredTopic.RestoredLog planLog(ArchivedLog log, long untilMs) {
-    LogEntry later = untilMs == Long.MAX_VALUE ? null : findFirstEntry(log, untilMs);
-    List<OffsetRange> hiddenRanges =
-        later == null ? List.of() : OffsetRanges.createRanges(later.getOffset(), Long.MAX_VALUE);
-    return planEnd(log, ArchiveEnds.findEnd(log, hiddenRanges));
+    return planEnd(log, ArchiveEnds.findEnd(log, listOmittedRanges(log, untilMs)));
   }
 
   /**
@@ -93,6 +90,12 @@ public final class RestorePlanner {
         log.getStartOffset() > startOffset ? log.getStartOffset() : 0,
         end == null ? LogPosition.ZERO : end.position(),
         findLastEpoch(log));
+  }
+
+  /** Returns the offsets that a restore to {@code untilMs} omits. */
+  static List<OffsetRange> listOmittedRanges(ArchivedLog log, long untilMs) {
+    LogEntry later = untilMs == Long.MAX_VALUE ? null : findFirstEntry(log, untilMs);
+    return later == null ? List.of() : OffsetRanges.createRanges(later.getOffset(), Long.MAX_VALUE);
   }
 
   /** Returns the first entry from {@code fromTimeMs} on. */

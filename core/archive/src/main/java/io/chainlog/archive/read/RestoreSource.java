@@ -51,22 +51,31 @@ public record RestoreSource(ObjectStore store, TopicDescriptor topic) {
   }
 
   /**
-   * Returns this source, or {@code earlier} if the topic has moved from there and its backlog has
-   * not been uploaded.
+   * Returns this source, or {@code earlier} if the topic has moved from there and that has more of
+   * the entries from before {@code untilMs}: the backlog has not been uploaded, or the topic was
+   * trimmed and moved after that time.
    *
    * @throws IllegalArgumentException if each has entries that the other lacks
    */
-  public RestoreSource selectLonger(RestoreSource earlier) {
+  public RestoreSource selectLonger(RestoreSource earlier, long untilMs) {
+    boolean movedLater = untilMs != Long.MAX_VALUE && hasReplacedAfter(earlier, untilMs);
     ArchivedLog longer = null;
     ArchivedLog shorter = null;
     for (int index = 0; index < topic.logIds().size(); index++) {
       ArchivedLog log = findNewestHistory(index);
       ArchivedLog earlierLog = earlier.findNewestHistory(index);
-      if (log != null && findEntryEnd(log) > earlier.findEndOffset(index)) {
+      if (log != null && findEntryEnd(log, untilMs) > earlier.findEndOffset(index)) {
         longer = log;
       } else if (earlierLog != null
-          && findEntryEnd(earlierLog) > findEndOffset(index)
+          && findEntryEnd(earlierLog, untilMs) > findEndOffset(index)
           && (log == null || HistorySelector.containsLastEntry(earlierLog, log))) {
+        shorter = earlierLog;
+      }
+      if (movedLater
+          && earlierLog != null
+          && log != null
+          && earlierLog.getStartOffset() < log.getStartOffset()
+          && findEntryEnd(earlierLog, untilMs) > 0) {
         shorter = earlierLog;
       }
     }
@@ -112,6 +121,13 @@ public record RestoreSource(ObjectStore store, TopicDescriptor topic) {
             .anyMatch(entry -> entry != null && entry.getTimestampMs() < timeMs);
   }
 
+  /** Returns whether {@code earlier} was the topic's archive at {@code timeMs}. */
+  private boolean hasReplacedAfter(RestoreSource earlier, long timeMs) {
+    long setTimeMs = readVersion(timeMs).archive().timeMs();
+    long earlierSetTimeMs = earlier.readVersion(timeMs).archive().timeMs();
+    return earlierSetTimeMs < timeMs && (setTimeMs >= timeMs || setTimeMs < earlierSetTimeMs);
+  }
+
   private @Nullable ArchivedLog findNewestHistory(int logIndex) {
     return HistorySelector.hasHistory(store, locateLog(logIndex))
         ? HistorySelector.selectNewestHistory(store, locateLog(logIndex))
@@ -125,8 +141,8 @@ public record RestoreSource(ObjectStore store, TopicDescriptor topic) {
         .reduce(0, Math::max);
   }
 
-  private static long findEntryEnd(ArchivedLog log) {
-    ArchiveEnd end = ArchiveEnds.findIntactEnd(log, List.of());
+  private static long findEntryEnd(ArchivedLog log, long untilMs) {
+    ArchiveEnd end = ArchiveEnds.findIntactEnd(log, RestorePlanner.listOmittedRanges(log, untilMs));
     return end == null ? 0 : end.position().offset();
   }
 

@@ -135,7 +135,7 @@ final class ArchiveRestoreCommand {
     boolean hasCheckpoints = names.remove(TopicNames.CHECKPOINTS);
     long checkpointUntilMs = getUntilMs();
     for (String name : names) {
-      PlannedTopic plan = planTopic(selectSource(stores, name), null, getUntilMs());
+      PlannedTopic plan = planTopic(selectSource(stores, name, getUntilMs()), null, getUntilMs());
       plans.add(plan);
       checkpointUntilMs = Math.min(checkpointUntilMs, findCheckpointUntilMs(plan));
       // The controllers refuse a compacted topic without its snapshots.
@@ -146,7 +146,8 @@ final class ArchiveRestoreCommand {
       }
     }
     if (hasCheckpoints) {
-      plans.add(planTopic(selectSource(stores, TopicNames.CHECKPOINTS), null, checkpointUntilMs));
+      RestoreSource source = selectSource(stores, TopicNames.CHECKPOINTS, checkpointUntilMs);
+      plans.add(planTopic(source, null, checkpointUntilMs));
     }
     for (long topicId : topicIds) {
       if (plans.stream().noneMatch(plan -> plan.source().topic().topicId() == topicId)) {
@@ -207,7 +208,7 @@ final class ArchiveRestoreCommand {
     return names;
   }
 
-  private RestoreSource selectSource(List<ObjectStore> stores, String name) {
+  private RestoreSource selectSource(List<ObjectStore> stores, String name, long untilMs) {
     List<RestoreSource> sources = RestoreSource.listSources(stores, name);
     if (sources.isEmpty()) {
       throw new CommandException("the archive has no settings of topic '%s'".formatted(name));
@@ -215,18 +216,19 @@ final class ArchiveRestoreCommand {
     List<RestoreSource> chosen =
         sources.stream().filter(source -> topicIds.contains(source.topic().topicId())).toList();
     RestoreSource selected =
-        RestoreSource.selectSource(chosen.isEmpty() ? sources : chosen, getUntilMs());
+        RestoreSource.selectSource(chosen.isEmpty() ? sources : chosen, untilMs);
     List<Long> ids = sources.stream().map(source -> source.topic().topicId()).distinct().toList();
     if (ids.size() > 1) {
       effects.add(
           "The name %s has had the topic ids %s, the latest first. This restores %d; see --topic-id."
               .formatted(name, ids, selected.topic().topicId()));
     }
-    return selectArchive(selected, sources);
+    return selectArchive(selected, sources, untilMs);
   }
 
   /** Chooses among the archives between which the topic of {@code newest} has moved. */
-  private RestoreSource selectArchive(RestoreSource newest, List<RestoreSource> sources) {
+  private RestoreSource selectArchive(
+      RestoreSource newest, List<RestoreSource> sources, long untilMs) {
     List<RestoreSource> archives =
         sources.subList(sources.indexOf(newest), sources.size()).stream()
             .filter(source -> source.topic().topicId() == newest.topic().topicId())
@@ -234,7 +236,11 @@ final class ArchiveRestoreCommand {
     return archives.stream()
         .filter(source -> source.hasAnyHistory(historyIds))
         .findFirst()
-        .orElseGet(() -> archives.stream().reduce(RestoreSource::selectLonger).orElseThrow());
+        .orElseGet(
+            () ->
+                archives.stream()
+                    .reduce((later, earlier) -> later.selectLonger(earlier, untilMs))
+                    .orElseThrow());
   }
 
   /** {@code compacted} is null unless {@code source} has its snapshots. */
