@@ -8,8 +8,10 @@ import io.chainlog.replication.MemoryLimits;
  * be megabytes.
  *
  * <p>A <em>stalled</em> log cannot commit, and must not stop the others. Its uncommitted appends
- * must stay in memory, so the other logs do not count them, up to a bound. Its held appends are
- * refused once they exhaust their limit.
+ * must stay in memory, so the other logs do not count them. Those may stall next, so they use at
+ * most half of what the stalled logs leave of a total bound: each further fault shrinks their
+ * window, instead of closing it. A stalled log's held appends are refused once they exhaust their
+ * limit.
  */
 public final class AppendBudget {
   private static final long RESERVE_THRESHOLD_BYTES = 64 << 10;
@@ -19,7 +21,10 @@ public final class AppendBudget {
     private final long logLimitBytes;
     private final long nodeLimitBytes;
     private final long reserveBytes;
-    private final long maxExemptBytes;
+
+    /** The bound that includes the stalled logs, or 0 if their bytes count like any others. */
+    private final long totalLimitBytes;
+
     private long nodeBytes;
 
     /** The part of {@code nodeBytes} in stalled logs. */
@@ -28,11 +33,11 @@ public final class AppendBudget {
     /** The part of {@code nodeBytes} in logs below the threshold. */
     private long smallLogBytes;
 
-    Limit(long logLimitBytes, long nodeLimitBytes, long reserveBytes, long maxExemptBytes) {
+    Limit(long logLimitBytes, long nodeLimitBytes, long reserveBytes, long totalLimitBytes) {
       this.logLimitBytes = logLimitBytes;
       this.nodeLimitBytes = nodeLimitBytes;
       this.reserveBytes = reserveBytes;
-      this.maxExemptBytes = maxExemptBytes;
+      this.totalLimitBytes = totalLimitBytes;
     }
 
     boolean hasStalledBytes() {
@@ -79,8 +84,18 @@ public final class AppendBudget {
       }
     }
 
+    /** A smaller window scales the count, so that the reserve keeps its share of it. */
     private long countNodeBytes() {
-      return limit.nodeBytes - (isStalled ? 0 : Math.min(limit.stalledBytes, limit.maxExemptBytes));
+      if (isStalled || limit.stalledBytes == 0 || limit.totalLimitBytes == 0) {
+        return limit.nodeBytes;
+      }
+      long fullWindowBytes = limit.nodeLimitBytes + limit.reserveBytes;
+      long windowBytes =
+          Math.min(fullWindowBytes, (limit.totalLimitBytes - limit.stalledBytes) / 2);
+      return windowBytes <= 0
+          ? Long.MAX_VALUE
+          : (long)
+              ((double) fullWindowBytes / windowBytes * (limit.nodeBytes - limit.stalledBytes));
     }
 
     /**
@@ -136,7 +151,8 @@ public final class AppendBudget {
   public AppendBudget(MemoryLimits limits) {
     long unitBytes = limits.getAppendUnitBytes();
     long reserveBytes = limits.getAppendReserveBytes();
-    uncommitted = new Limit(unitBytes, 2 * unitBytes, reserveBytes, 2 * unitBytes + reserveBytes);
-    held = new Limit(3 * unitBytes, 4 * unitBytes, reserveBytes, /* maxExemptBytes= */ 0);
+    uncommitted =
+        new Limit(unitBytes, 2 * unitBytes, reserveBytes, 4 * unitBytes + 3 * reserveBytes);
+    held = new Limit(3 * unitBytes, 4 * unitBytes, reserveBytes, /* totalLimitBytes= */ 0);
   }
 }

@@ -3,7 +3,6 @@ package io.chainlog.replication.append;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.replication.MemoryLimits;
-import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -90,16 +89,18 @@ final class AppendBudgetTest {
     assertThat(stalled.blocksOtherLogs()).isTrue();
   }
 
-  @Test
-  @ExpectedFailure(bug = "stalled-logs-fill-budget", message = "capacity of a log that can commit")
-  void admitsOtherLogsAfterTwoGroupsOfLogsHaveStalled() {
-    var budget = new AppendBudget(new MemoryLimits(128 << 20));
-    for (int faultIndex = 0; faultIndex < 2; faultIndex++) {
+  @ParameterizedTest
+  @CsvSource({"128, 1024, 10", "128, 1048576, 4", "2048, 1024, 14", "2048, 1048576, 7"})
+  void admitsOtherLogsAfterSeveralGroupsOfLogsHaveStalled(
+      long heapMib, int appendBytes, int faultCount) {
+    var budget = new AppendBudget(new MemoryLimits(heapMib << 20));
+    long stalledBytes = 0;
+    for (int faultIndex = 0; faultIndex < faultCount; faultIndex++) {
       List<AppendBudget.Account> accounts =
           Stream.generate(budget.uncommitted::openAccount).limit(64).toList();
       for (AppendBudget.Account account : accounts) {
-        while (account.hasCapacity()) {
-          account.addBytes(APPEND_BYTES);
+        for (; account.hasCapacity(); stalledBytes += appendBytes) {
+          account.addBytes(appendBytes);
         }
       }
       accounts.forEach(account -> account.setStalled(true));
@@ -108,6 +109,7 @@ final class AppendBudgetTest {
     assertThat(budget.uncommitted.openAccount().hasCapacity())
         .as("capacity of a log that can commit")
         .isTrue();
+    assertThat(stalledBytes).isLessThan((heapMib << 20) / 64 * 7);
   }
 
   private static long fillAccount(AppendBudget.Limit limit) {
