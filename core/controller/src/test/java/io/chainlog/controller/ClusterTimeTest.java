@@ -6,6 +6,7 @@ import io.chainlog.cluster.ClusterTime;
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
+import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.controller.retention.ClockEstimator;
 import io.chainlog.controller.retention.RecordedTimeTracker;
 import io.chainlog.testkit.ExpectedFailure;
@@ -241,7 +242,7 @@ class ClusterTimeTest {
         .isEqualTo(isLeaderWrong ? new ClusterTime(trueTimeMs, 1) : ClusterTime.PENDING);
   }
 
-  /** The readings equal those of a fast clock beside a correct one, so only a wait is right. */
+  /** The readings equal those of a fast clock beside a correct one, so the tie waits at first. */
   @ParameterizedTest
   @ValueSource(longs = {-1100, -4000})
   void leavesTimePendingWhileHostIsSlowByLessThanAgeOfRecordedTime(long skewMs) {
@@ -445,9 +446,61 @@ class ClusterTimeTest {
     assertThat(node.clusterTime).isEqualTo(ClusterTime.PENDING);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-4900, -2000, 2000, 4900})
+  void followsEarlierClockAfterColdStartOfTwoHostsThatDifferSlightly(long skewMs) {
+    ModelCluster cluster = restartTwoHosts(skewMs);
+
+    cluster.runFor(5000);
+
+    long earlierTimeMs = cluster.scheduler.getWallClockMillis() + Math.min(skewMs, 0);
+    assertThat(earlierTimeMs - cluster.nodes.getFirst().clusterTime.timeMs()).isBetween(0L, 500L);
+    assertThat(cluster.getStatus().warnings()).anyMatch(text -> text.contains("the cluster time"));
+  }
+
+  @Test
+  void continuesRememberedTimeIfOnlyRunningHostDiffersSlightly() {
+    var cluster = new ModelCluster(3);
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.runFor(70_000);
+    ModelNode node = cluster.nodes.getFirst();
+    node.clockSkewMs = -4000;
+
+    node.startProcess();
+    cluster.runFor(5000);
+
+    assertThat(cluster.scheduler.getWallClockMillis() - node.clusterTime.timeMs())
+        .isBetween(0L, 500L);
+  }
+
+  @Test
+  void reportsLogAsWaitingOnlyWhileItsHeadHasNoTime() {
+    ModelCluster cluster = restartTwoHosts(HOUR_MS);
+    cluster.runFor(5000);
+    assertThat(cluster.getStatus().whole()).isTrue();
+
+    cluster.nodes.forEach(node -> node.awaitsTime = true);
+    cluster.runFor(1000);
+
+    LogStatus log = cluster.getStatus().logs().getFirst();
+    assertThat(log.state()).isEqualTo(LogStatus.State.WAITING);
+    assertThat(log.resolution()).contains("synchronize the wall clocks");
+  }
+
   @Test
   @ExpectedFailure(bug = "tied-clocks", message = "cluster time for appends")
-  void publishesTimeAfterColdStartOfTwoHostsWhoseClocksDifferByTwoSeconds() {
+  void publishesTimeAfterColdStartOfTwoHostsWhoseClocksDifferByOneMinute() {
+    ModelCluster cluster = restartTwoHosts(60_000);
+
+    cluster.runFor(60_000);
+
+    assertThat(cluster.nodes.getFirst().clusterTime)
+        .as("cluster time for appends")
+        .isNotEqualTo(ClusterTime.PENDING);
+  }
+
+  /** Restarts all processes after an outage, in which the first host's clock has got a skew. */
+  private static ModelCluster restartTwoHosts(long skewMs) {
     var cluster = new ModelCluster(2);
     cluster.sendAdmin(new AdminRequest.CreateTopic(ModelCluster.TOPIC, 1, 2, 2, 0, 0));
     cluster.runFor(3000);
@@ -455,13 +508,9 @@ class ClusterTimeTest {
     cluster.core.handleLeadershipLoss();
     cluster.nodes.forEach(ModelNode::killProcess);
     cluster.scheduler.skipTime(100_000);
-    ModelNode node = cluster.nodes.getFirst();
-    node.clockSkewMs = 2000;
-
+    cluster.nodes.getFirst().clockSkewMs = skewMs;
     cluster.restartControllers(snapshot);
     cluster.nodes.forEach(ModelNode::startProcess);
-    cluster.runFor(60_000);
-
-    assertThat(node.clusterTime).as("cluster time for appends").isNotEqualTo(ClusterTime.PENDING);
+    return cluster;
   }
 }

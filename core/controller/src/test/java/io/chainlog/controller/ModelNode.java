@@ -116,6 +116,7 @@ final class ModelNode implements PollConnection {
   String relayOnlyReason;
   long clockSkewMs;
   boolean clockSteady;
+  boolean awaitsTime;
 
   /** What its search of the archive finds, for any log. */
   ArchiveEnd archiveEnd;
@@ -489,6 +490,7 @@ final class ModelNode implements PollConnection {
         stoppedIncarnations,
         utilization,
         PeerNoise.NONE,
-        diskBacklogMs);
+        diskBacklogMs,
+        awaitsTime);
   }
 }

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *     has every synced write; see {@link ShutdownRecord}
  * @param diskBacklogMs how long writes have recently waited behind others, or 0 if the disk keeps
  *     up or makes no progress
+ * @param awaitsTime whether it has had no cluster time, without which a head admits nothing
  */
 public record Poll(
     long clusterId,
@@ -56,7 +57,8 @@ public record Poll(
     List<Long> stoppedIncarnations,
     @SinceVersion(ClusterVersion.RELEASE_1_2) NodeUtilization utilization,
     @SinceVersion(ClusterVersion.RELEASE_1_3) PeerNoise noise,
-    @SinceVersion(ClusterVersion.RELEASE_1_3) int diskBacklogMs) {
+    @SinceVersion(ClusterVersion.RELEASE_1_3) int diskBacklogMs,
+    @SinceVersion(ClusterVersion.RELEASE_1_3) boolean awaitsTime) {
   /** The part of {@code freeDiskBytes} that a node keeps for appends in flight and compaction. */
   public static final long RESERVED_DISK_BYTES = 1L << 30;
 
@@ -86,7 +88,8 @@ public record Poll(
         stoppedIncarnations,
         utilization,
         noise,
-        diskBacklogMs);
+        diskBacklogMs,
+        awaitsTime);
   }
 
   /** Returns whether {@code process} has ended, and the sender has all that it acknowledged. */

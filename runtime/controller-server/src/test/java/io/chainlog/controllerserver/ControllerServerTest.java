@@ -167,7 +167,8 @@ class ControllerServerTest {
                   List.of(),
                   NodeUtilization.UNKNOWN,
                   PeerNoise.NONE,
-                  /* diskBacklogMs= */ 0)));
+                  /* diskBacklogMs= */ 0,
+                  /* awaitsTime= */ false)));
       while (true) {
         var reply = (ControlMessage.PollResponse) client.receiveMessage();
         var accepted = (PollReply.Accepted) reply.reply();

@@ -114,7 +114,8 @@ class CrashDetectionTest {
               List.of(),
               NodeUtilization.UNKNOWN,
               PeerNoise.NONE,
-              /* diskBacklogMs= */ 0);
+              /* diskBacklogMs= */ 0,
+              /* awaitsTime= */ false);
       cluster.controller.getPolls().put("peer", poll);
       cluster.controller.publishChain(List.of("head", "peer"));
       while (sockets.size() < 3) {

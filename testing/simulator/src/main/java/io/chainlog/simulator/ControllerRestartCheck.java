@@ -132,8 +132,7 @@ public final class ControllerRestartCheck {
    * that clients know is not among them.
    */
   private List<SimulatedNode> drawMinority(int size) {
-    // Two hosts whose clocks disagree cannot establish the cluster time.
-    while (listIntactNodes().size() - size < Math.max(3, cluster.getShape().chainLength())
+    while (listIntactNodes().size() - size < cluster.getShape().chainLength()
         || 2 * (listIntactNodes().size() - size) <= cluster.getNodes().size()) {
       cluster.addNode();
     }

@@ -173,6 +173,13 @@ record Diagnosis(State state, String reason, String resolution) {
               .formatted(head.getId()),
           "if this lasts, repair the link from the controller leader to " + head.getId());
     }
+    if (head.isLive() && head.timePending() && head.poll() != null && head.poll().awaitsTime()) {
+      return new Diagnosis(
+          State.WAITING,
+          "head %s admits no appends, because the hosts that poll establish no cluster time"
+              .formatted(head.getId()),
+          "if this lasts, synchronize the wall clocks or start a node on another host; if those are gone, declare them lost");
+    }
     if (view.isFullyReplicated()) {
       return new Diagnosis(State.WHOLE, "", "");
     }

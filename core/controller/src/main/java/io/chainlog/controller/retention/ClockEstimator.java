@@ -36,7 +36,10 @@ public final class ClockEstimator {
   /** Every running node polls within this time. */
   private static final long SETTLING_DELAY_MS = 1000;
 
-  /** Of more than two votes, two medians that differ by more leave the time unknown. */
+  /** How long a small tie waits for a further host or a corrected clock, which are more exact. */
+  private static final long TIE_TIMEOUT_MS = 3000;
+
+  /** Medians or tied votes that differ by more leave the time unknown. Retention allows for it. */
   private static final long MAX_DISAGREEMENT_MS = ClusterTime.MAX_DISAGREEMENT_MS;
 
   /** {@code offsetMs} is the cluster time minus the leader's monotonic time. */
@@ -73,6 +76,7 @@ public final class ClockEstimator {
   private RecordedTimeTracker timeTracker = new RecordedTimeTracker();
   private long updateTimeMs;
   private long firstSampleTimeMs;
+  private @Nullable Long tieStartMs;
   private Set<String> skewedProcesses = Set.of();
 
   /**
@@ -215,12 +219,24 @@ public final class ClockEstimator {
     long medianMs = findMedian(votes);
     long disagreementMs = votes.get(votes.size() / 2) - medianMs;
     int hostCount = Math.min(offsetsByHost.size(), ClusterTime.QUORUM);
+    long tieDurationMs = tieStartMs == null ? 0 : nowMs - tieStartMs;
+    boolean hasTieTimedOut = tieDurationMs >= TIE_TIMEOUT_MS;
+    boolean isTied = false;
     if (hostCount == 1 && isHostMissing) {
       Long voteMs = findVoteOfLoneHost(votes, disagreementMs);
+      isTied = voteMs == null;
+      if (isTied && hasTieTimedOut) {
+        voteMs = findSupportedReference(votes);
+      }
       estimate = voteMs == null ? Estimate.PENDING : new Estimate(voteMs, hostCount);
     } else if (hostCount == 2 && disagreementMs > ClusterTime.MAX_SKEW_MS) {
-      // Either clock may be the wrong one, so no rule but continuity can select the time.
+      // Either clock may be the wrong one, so only continuity can select the exact time.
       Long voteMs = findContinuedVote(votes, nowMs);
+      isTied = voteMs == null;
+      if (isTied && hasTieTimedOut && disagreementMs <= MAX_DISAGREEMENT_MS) {
+        // The earlier clock, because the timestamps of a log never fall.
+        voteMs = medianMs;
+      }
       estimate = voteMs == null ? Estimate.PENDING : new Estimate(voteMs, hostCount);
       referenceOffsetMs = voteMs == null ? referenceOffsetMs : voteMs;
     } else if (disagreementMs
@@ -236,6 +252,16 @@ public final class ClockEstimator {
         referenceOffsetMs = medianMs + disagreementMs / 2;
       }
     }
+    tieStartMs = isTied ? nowMs - tieDurationMs : null;
+  }
+
+  /** Returns the reference if a vote shows that the monotonic clock has not lost it, or null. */
+  private @Nullable Long findSupportedReference(List<Long> votes) {
+    Long offsetMs = referenceOffsetMs;
+    return offsetMs != null
+            && votes.stream().anyMatch(vote -> Math.abs(vote - offsetMs) <= MAX_DISAGREEMENT_MS)
+        ? offsetMs
+        : null;
   }
 
   /**

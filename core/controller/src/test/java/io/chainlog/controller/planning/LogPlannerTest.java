@@ -404,7 +404,8 @@ class LogPlannerTest {
             List.of(),
             NodeUtilization.UNKNOWN,
             PeerNoise.NONE,
-            /* diskBacklogMs= */ 0);
+            /* diskBacklogMs= */ 0,
+            /* awaitsTime= */ false);
     var node =
         new NodeView(
             NodeRecord.createNode(descriptor).withDraining(condition == Condition.DRAINING),

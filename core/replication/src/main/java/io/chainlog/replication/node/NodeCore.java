@@ -406,7 +406,9 @@ public final class NodeCore {
             : PeerNoise.NONE,
         getTable().getClusterVersion() >= ClusterVersion.RELEASE_1_3
             ? components.getDiskBacklog().getBacklogMs()
-            : 0);
+            : 0,
+        getTable().getClusterVersion() >= ClusterVersion.RELEASE_1_3
+            && !getClock().canAssignTimestamps());
   }
 
   private void recordSync() {

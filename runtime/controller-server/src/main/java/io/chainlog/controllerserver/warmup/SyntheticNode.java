@@ -77,7 +77,8 @@ public final class SyntheticNode {
         List.of(),
         new NodeUtilization(8, 800, 6400, 20, 0),
         PeerNoise.NONE,
-        /* diskBacklogMs= */ 0);
+        /* diskBacklogMs= */ 0,
+        /* awaitsTime= */ false);
   }
 
   /** Returns whether one of the node's chains changed, after which a node polls at once. */

@@ -34,9 +34,6 @@ public final class Operator {
 
   private static final long STATUS_INTERVAL_NANOS = EventLoop.convertMillis(100);
 
-  /** A tie of the wall clocks that lasts for this many statuses is not the start of a vote. */
-  private static final int CLOCK_TIE_STATUS_COUNT = 10;
-
   private static final Pattern LOST_EPOCH =
       Pattern.compile("no intact replica of epoch (\\d+) is left");
   private static final Pattern TRUSTED_NODES = Pattern.compile("--trust-nodes (\\S+)");
@@ -53,7 +50,6 @@ public final class Operator {
   private boolean expectsDivergence;
   private boolean expectsBackup;
   private long drainCount;
-  private int clockTieStatusCount;
 
   /** {@link ConsensusModel#getRestartElectionCount} at the request of {@code status}. */
   private int observedElectionCount;
@@ -194,7 +190,6 @@ public final class Operator {
 
   private void handleStatus(ClusterStatus received) {
     status = received;
-    synchronizeTiedClocks(received);
     if (!hasRequestedTrim
         && cluster.getChains().stream().anyMatch(chain -> chain.trimOffset() > 0)) {
       throw new PromiseViolationError(
@@ -238,16 +233,6 @@ public final class Operator {
     }
     if (revertsMaintenance) {
       revertMaintenance(received);
-    }
-  }
-
-  private void synchronizeTiedClocks(ClusterStatus received) {
-    boolean isTied =
-        received.warnings().stream().anyMatch(text -> text.contains("until the wall clocks agree"));
-    clockTieStatusCount = isTied ? clockTieStatusCount + 1 : 0;
-    if (clockTieStatusCount == CLOCK_TIE_STATUS_COUNT) {
-      cluster.getLoop().writeTrace(() -> "OPERATOR synchronizes the wall clocks");
-      cluster.getLoop().synchronizeWallClocks();
     }
   }
 

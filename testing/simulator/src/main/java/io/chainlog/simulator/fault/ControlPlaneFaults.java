@@ -132,7 +132,8 @@ final class ControlPlaneFaults {
             List.of(),
             NodeUtilization.UNKNOWN,
             PeerNoise.NONE,
-            /* diskBacklogMs= */ 0);
+            /* diskBacklogMs= */ 0,
+            /* awaitsTime= */ false);
     cluster
         .getConsensus()
         .getLeader()

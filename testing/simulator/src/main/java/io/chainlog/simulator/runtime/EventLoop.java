@@ -36,7 +36,6 @@ public final class EventLoop {
   private long eventCount;
   private long eventCountAtLastMillisecond;
   private long digest;
-  private boolean areWallClocksSynchronized;
 
   public EventLoop(long seed, @Nullable Consumer<String> traceOutput) {
     this.random = new SplittableRandom(seed);
@@ -45,15 +44,6 @@ public final class EventLoop {
 
   public static long convertMillis(long millis) {
     return millis * 1_000_000;
-  }
-
-  /** Ends the constant error of every process's wall clock, now and later. Steps remain. */
-  public void synchronizeWallClocks() {
-    areWallClocksSynchronized = true;
-  }
-
-  boolean areWallClocksSynchronized() {
-    return areWallClocksSynchronized;
   }
 
   /** Returns the true time, which no simulated process can read. */

@@ -81,7 +81,7 @@ public final class SimulatedProcess implements Scheduler {
   @Override
   public long getWallClockMillis() {
     return WALL_CLOCK_ORIGIN_MS
-        + (loop.areWallClocksSynchronized() ? 0 : wallClockErrorMs)
+        + wallClockErrorMs
         + wallClockStepMs
         + loop.getNowNanos() / 1_000_000;
   }
