@@ -101,7 +101,12 @@ class ShortChainScenarioTest extends LoadScenario {
 
     nodeA.setWallClockStepMs(TimeUnit.DAYS.toMillis(1));
     List.of(nodeA, nodeB).forEach(SimulatedNode::startProcess);
-    waitUntil("the chain is whole", operator::areChainsWhole);
+    waitUntil(
+        "the chain is active, and waits only for the cluster time",
+        () ->
+            operator.getLogs().stream()
+                .anyMatch(status -> status.waitReason().contains("no cluster time")));
+    assertThat(getMembers()).containsExactlyInAnyOrder(nodeA, nodeB);
     assertAppendsWait();
 
     cluster.getNodes().forEach(SimulatedNode::startProcess);
