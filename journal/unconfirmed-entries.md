@@ -33,8 +33,8 @@ The extension is a second `DataLoss` of the same epoch. It becomes an accepted l
 
 ## What stays
 
-Where the evidence is missing, acknowledged entries above the known commit offsets are given up, named in the preview, and kept for `node dump`. Before the finalization to
-cluster version 5 no terms are recorded, so that applies to every survivor that has missed an active epoch.
+Where the evidence is missing, acknowledged entries above the known commit offsets are given up, named in the preview, and kept for `node dump`.
+[The positions of new heads](bugs/survivor-entries-that-every-head-had.md) later removed the cases in which the controllers keep their state, also before the finalization.
 `UnconfirmedEntryScenarioTest.keepsTheLastAcknowledgedEntryIfOnlyTheHeadOutlastsTheControllers` is the expected failure, `last-entries-of-sole-survivor`. Its disks equal those of a run in which that entry was replaced.
 
 Two intact members do not help if the third and the standby are lost: if the third was the tail, both survivors may have synced an entry that it never got, and it may have continued with the standby.
@@ -46,9 +46,5 @@ These ways to narrow that were examined by reading, and none was built:
 | Sync a catalog before an epoch that lacks two former members | Most catalogs would then prove that no such chain has run. But that failover would wait for half of the nodes, and for ever while they are down. |
 | Write the commit offset with the next round of any log | It shortens the interval from 250 ms to one round only on a busy node, for one more record with each batch of a slow log. |
 | Sync the commit offset as soon as the disk is idle | The next append can wait behind that sync, and a crash directly after the acknowledgement still precedes it. |
-
-Seed 540139 on d6f59ff7 is another instance, and the random runs report it as a violation of P1. In a chain of two, the head restarted and led a new epoch, which never reached the survivor.
-Both then lost power, and the head lost its disk. No entry can have committed without the survivor, but a survivor that has restarted may run on a rolled-back disk, so seven committed entries were given up.
-The checker permits this loss only after a change of the head's storage, and was left as it is. The identity of the survivor's files could narrow it; that was not built.
 
 The request ids of hidden entries stay in the client index. They count for a client's highest id, and once the entries are trimmed, a retry gets `REQUEST_EXPIRED`.

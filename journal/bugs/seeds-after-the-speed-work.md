@@ -36,7 +36,7 @@ node1 is the only node of its site. Its disk stalls, and it is named in the fenc
 
 ## 132017638: hid the committed entry
 
-A product bug of the kind `last-entries-of-sole-survivor`, by another path than [seed 540139](../unconfirmed-entries.md).
+A product bug of the kind `last-entries-of-sole-survivor`, [since fixed](survivor-entries-that-every-head-had.md).
 
 1. In a chain of two, offset 15 is acknowledged at 9.544 s. The tail, node0, crashes 70 ms later, and restarts with the entry but with commit offset 15.
 2. The head, node1, is wiped, copies the log and leads epoch 3. node0 stores no position of that epoch. Then node1 is destroyed and declared lost.

@@ -378,6 +378,9 @@ class RecoveryTest {
 
   @Test
   void refusesOlderHistoryWithHigherOffsetThanPreview() {
+    // The next head must lack the offsets from 200 on, or they have committed.
+    cluster.endOffset = 200;
+    cluster.runFor(1000);
     head.killProcess();
     cluster.waitUntilWhole(60_000);
     List.of(middle, tail, spare).forEach(ModelNode::killProcess);

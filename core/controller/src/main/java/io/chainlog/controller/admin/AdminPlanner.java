@@ -121,7 +121,7 @@ public final class AdminPlanner {
           CompactionOperations.addLossEffect(
               accept.topic(),
               DataLossAcceptance.acceptDataLoss(
-                  accept, viewVerifiedLog(accept.topic(), accept.log()), placement));
+                  accept, state, viewVerifiedLog(accept.topic(), accept.log()), placement));
       case AdminRequest.ResumeLog resume ->
           new DirectoryPreviews(state, resume, observer.viewNodes(nowMs))
               .guardOutcome(

@@ -543,7 +543,13 @@ public final class Adoption {
   /** Lost catalogs alone also require an adoption, and the table then still knows the chains. */
   private long findOffsetInTable(NodeIdentity survivor, ReplicaReport report) {
     ChainView view = tableViews.get(report.logId());
-    return view == null ? 0 : UnconfirmedEntries.findFirstOffset(view, survivor, report);
+    if (view != null) {
+      return UnconfirmedEntries.findFirstOffset(
+          state, view, survivor, report, request.currentDisks());
+    }
+    return state.hasLog(report.logId())
+        ? UnconfirmedEntries.findCommittedOffset(state, survivor, report)
+        : 0;
   }
 
   /**

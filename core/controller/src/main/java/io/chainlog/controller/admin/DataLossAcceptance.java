@@ -11,12 +11,14 @@ import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.CoverageRule;
+import io.chainlog.controller.planning.HeadClause;
 import io.chainlog.controller.planning.NodeView;
 import io.chainlog.controller.planning.Placement;
 import io.chainlog.controller.planning.RecoveryPlanner;
 import io.chainlog.controller.planning.ReplicaView;
 import io.chainlog.controller.retention.ArchiveRules;
 import io.chainlog.controller.state.Change;
+import io.chainlog.controller.state.ClusterState;
 import io.chainlog.controller.state.LogEditor;
 import io.chainlog.controller.state.LogRecord;
 import java.util.ArrayList;
@@ -32,7 +34,10 @@ final class DataLossAcceptance {
   private DataLossAcceptance() {}
 
   static AdminOutcome acceptDataLoss(
-      AdminRequest.AcceptDataLoss request, ChainView view, Placement placement) {
+      AdminRequest.AcceptDataLoss request,
+      ClusterState state,
+      ChainView view,
+      Placement placement) {
     for (ReplicaView holder : view.replicas().values()) {
       if (holder.node().isJoining()) {
         throw AdminException.rejectState(
@@ -50,7 +55,7 @@ final class DataLossAcceptance {
         || (view.log().isFenced()
             && view.log().referencePosition() == null
             && !(recovery.evaluateAllReports() instanceof CoverageRule.Covered))) {
-      return resumeFromLongestReplica(request, view, recovery, placement);
+      return resumeFromLongestReplica(request, state, view, recovery, placement);
     }
     LostRanges lost = LostRanges.findLostRanges(view);
     if (lost.isEmpty()) {
@@ -75,11 +80,16 @@ final class DataLossAcceptance {
       } else {
         editor.startEpoch(view.getChain().members(), view.baseEpoch());
       }
+      String reason = "an operator accepted data loss: " + effects.getFirst();
       cause =
           new Change.Cause(
               hasAbsentMember ? Reconfiguration.Kind.FENCE : Reconfiguration.Kind.PLANNED,
               List.of(),
-              "an operator accepted data loss: " + effects.getFirst());
+              hasAbsentMember
+                  ? reason
+                  : HeadClause.formatSuccession(view, view.getRegisteredMembers().getFirst())
+                      + "; "
+                      + reason);
     }
     LogRecord log =
         acceptRanges(editor, view, view.getRegisteredMembers().getFirst(), lost).buildLog();
@@ -140,6 +150,7 @@ final class DataLossAcceptance {
 
   private static AdminOutcome resumeFromLongestReplica(
       AdminRequest.AcceptDataLoss request,
+      ClusterState state,
       ChainView view,
       RecoveryPlanner recovery,
       Placement placement) {
@@ -161,7 +172,11 @@ final class DataLossAcceptance {
             : Math.max(
                 archivedOffset,
                 UnconfirmedEntries.findFirstOffset(
-                    view, survivor.getIdentity(), survivor.report()));
+                    state,
+                    view,
+                    survivor.getIdentity(),
+                    survivor.report(),
+                    /* areDisksCurrent= */ false));
     boolean hidesSuffix = gapEndOffset > 0 && unconfirmedOffset < ownEnd.offset();
     long resumeOffset =
         hidesSuffix ? Math.min(unconfirmedOffset, position.offset()) : position.offset();

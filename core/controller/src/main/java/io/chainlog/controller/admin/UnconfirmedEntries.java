@@ -5,6 +5,8 @@ import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.controller.planning.ChainView;
 import io.chainlog.controller.planning.ReplicaView;
+import io.chainlog.controller.state.ClusterState;
+import io.chainlog.controller.state.DataLoss;
 import io.chainlog.controller.state.EpochRecord;
 import io.chainlog.controller.state.LogRecord;
 import java.util.Collection;
@@ -21,8 +23,44 @@ final class UnconfirmedEntries {
 
   private UnconfirmedEntries() {}
 
-  /** Returns the first unconfirmed offset of the survivor of an accepted loss. */
-  static long findFirstOffset(ChainView view, NodeIdentity survivor, ReplicaReport report) {
+  /**
+   * Returns the first unconfirmed offset of a survivor, given a table that has every decision.
+   *
+   * @param areDisksCurrent whether an operator has stated that no disk has lost synced writes
+   */
+  static long findFirstOffset(
+      ClusterState state,
+      ChainView view,
+      NodeIdentity survivor,
+      ReplicaReport report,
+      boolean areDisksCurrent) {
+    long offset =
+        Math.max(
+            findOffsetInRecord(view, survivor, report, areDisksCurrent),
+            new HeadHistory(state, view.log()).findSharedOffset(survivor.nodeId(), report));
+    // An earlier loss has replaced the epochs for which it hid a suffix of this replica.
+    List<DataLoss> losses = view.log().dataLosses();
+    return losses.stream()
+        .filter(loss -> loss.epoch() > report.endPosition().epoch() && loss.hidesSuffix(losses))
+        .mapToLong(loss -> loss.resumePosition().offset())
+        .reduce(offset, Math::min);
+  }
+
+  /** Returns the end of the survivor's entries that a table of any age proves to have committed. */
+  static long findCommittedOffset(ClusterState state, NodeIdentity survivor, ReplicaReport report) {
+    LogRecord log = state.getLog(report.logId());
+    long sharedOffset =
+        hasCommittedLastTerm(log, report) && log.isActive()
+            ? NO_OFFSET
+            : new HeadHistory(state, log).findSharedOffset(survivor.nodeId(), report);
+    // An adoption clears the active epoch, and keeps an offset that may be of another history.
+    long commitOffset = log.activeEpoch() > 0 ? state.getCommitOffset(report.logId()) : 0;
+    return Math.max(
+        findCommonOffset(log.committedTermStarts(), report), Math.min(sharedOffset, commitOffset));
+  }
+
+  private static long findOffsetInRecord(
+      ChainView view, NodeIdentity survivor, ReplicaReport report, boolean areDisksCurrent) {
     LogRecord log = view.log();
     long lastEpoch = report.endPosition().epoch();
     if (lastEpoch < log.activeEpoch() && !hasCommittedLastTerm(log, report)) {
@@ -51,7 +89,7 @@ final class UnconfirmedEntries {
       }
       upstream = head;
       previousEpoch = epoch.epoch();
-      if (mayHaveCommitted(view, epoch)) {
+      if (mayHaveCommitted(view, epoch) && !(areDisksCurrent && hasRestartedMember(view, epoch))) {
         firstOffset = Math.max(commitOffset, sharedOffset);
       }
     }
@@ -138,5 +176,23 @@ final class UnconfirmedEntries {
         .filter(holder -> holder.findReport(view.getEpoch()) != null)
         .map(ReplicaView::getIdentity)
         .noneMatch(epoch.members()::contains);
+  }
+
+  /**
+   * Returns whether an intact disk of {@code epoch} runs in a later process, without its marker.
+   */
+  private static boolean hasRestartedMember(ChainView view, EpochRecord epoch) {
+    for (ReplicaView holder : view.replicas().values()) {
+      ReplicaReport report = holder.report();
+      if (report != null
+          && epoch.containsStorage(holder.getIdentity())
+          && !epoch.members().contains(holder.getIdentity())
+          && !report.damagedSuffix()
+          && report.durablePosition().epoch() > 0
+          && report.durablePosition().epoch() < epoch.epoch()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

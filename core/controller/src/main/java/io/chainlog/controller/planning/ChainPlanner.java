@@ -394,6 +394,7 @@ final class ChainPlanner {
     } else {
       kind = hasJoined ? Reconfiguration.Kind.JOIN : Reconfiguration.Kind.PLANNED;
     }
+    reasons.addFirst(HeadClause.formatSuccession(view, members.getFirst()));
     return new Change.PutLog(
         view.log()
             .editLog()

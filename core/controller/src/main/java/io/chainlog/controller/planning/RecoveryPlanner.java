@@ -270,11 +270,9 @@ public final class RecoveryPlanner {
             : createMember(head));
     replicas.stream().skip(1).forEach(replica -> members.add(createMember(replica)));
     String reason =
-        "%s is at epoch %d, offset %d, the highest position in the reports of %s"
+        "%s, the highest position in the reports of %s"
             .formatted(
-                head.getId(),
-                position.epoch(),
-                position.offset(),
+                HeadClause.formatPosition(head, position),
                 reporters.stream().map(ReplicaView::getId).sorted().toList());
     return new Change.PutLog(
         view.log().editLog().startEpoch(members, view.baseEpoch()).buildLog(),

@@ -558,6 +558,10 @@ public final class ClusterState {
     return Versioned.selectValues(logs.values(), 0);
   }
 
+  public boolean hasDeletedTopic(String name) {
+    return deletedTopics.values().stream().anyMatch(topic -> topic.name().equals(name));
+  }
+
   public long getCommitOffset(int logId) {
     return commitOffsets.getOrDefault(logId, 0L);
   }

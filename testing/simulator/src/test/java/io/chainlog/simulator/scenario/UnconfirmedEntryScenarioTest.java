@@ -2,12 +2,22 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.ReplicaReport;
+import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.protocol.LogGap;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import io.chainlog.simulator.cluster.ClusterShape;
+import io.chainlog.simulator.cluster.Operator;
+import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.storage.memory.MemoryDirectory;
 import io.chainlog.testkit.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -116,6 +126,199 @@ class UnconfirmedEntryScenarioTest extends Scenario {
     acceptLostEnd(4);
 
     assertRecovery();
+  }
+
+  private void startChainBeforeFinalization() {
+    cluster = new SimulatedCluster(loop, ClusterShape.createSingleLogShape(3));
+    cluster.getVersions().setInitialVersion(ClusterVersion.RELEASE_1_2);
+    startCluster();
+    runFor(2_000);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void hidesTheReplacedEntryBeforeTheFinalization() {
+    startChainBeforeFinalization();
+    storeOnlyOnHead(3);
+    isolateFromServers(nodeA);
+    replaceEntryOfHead(3);
+    wipeLaterChain(3);
+
+    acceptLostEnd(3);
+
+    assertEntryIsHidden(3);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void keepsTheEntriesOfACrashedHeadBeforeTheFinalization() {
+    startChainBeforeFinalization();
+    appendEntries(1);
+    nodeA.losePower();
+    replaceEntryOfHead(4);
+    wipeLaterChain(4);
+    assertThat(getReplica(nodeA).getCommitOffset()).isEqualTo(3);
+
+    acceptLostEnd(0);
+
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void keepsTheEntriesOfACrashedTailBeforeTheFinalization() {
+    startChainBeforeFinalization();
+    appendEntries(1);
+    nodeC.losePower();
+    waitForMembers(nodeA, nodeB);
+    appendEntries(1);
+    List.of(nodeA, nodeB).forEach(SimulatedNode::wipeDisk);
+    log.recordLostEnd(4);
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+    runFor(3_000);
+
+    acceptLostEnd(0);
+
+    assertRecovery();
+  }
+
+  /**
+   * Leaves offset 3 above all stored commit offsets, and cuts the power in a recovered epoch whose
+   * marker only its head has.
+   */
+  private void losePowerDuringRecovery(int chainLength) {
+    startChain(chainLength);
+    runFor(2_000);
+    appendEntries(1);
+    long epoch = getChain().epoch();
+    List<SimulatedNode> members = getMembers();
+    members.forEach(SimulatedNode::losePower);
+    dropRecordsFrom(nodeA);
+    members.forEach(SimulatedNode::startProcess);
+    waitUntil(
+        "the log has recovered", () -> getChain().epoch() > epoch && getMembers().equals(members));
+    members.forEach(SimulatedNode::losePower);
+    network.healNetwork();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void keepsTheEntriesThatARestartedHeadHad() {
+    losePowerDuringRecovery(2);
+    nodeA.wipeDisk();
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+    runFor(3_000);
+    assertThat(getReplica(nodeB).getCommitOffset()).isEqualTo(3);
+
+    acceptLostEnd(0);
+
+    assertRecovery();
+  }
+
+  /** Most catalogs are lost, so the restart of the controllers requires an adoption. */
+  @RepeatedTest(SEED_COUNT)
+  void keepsTheEntriesThatARestartedHeadHadInAnAdoption() {
+    losePowerDuringRecovery(3);
+    List.of(nodeA, nodeB).forEach(SimulatedNode::wipeDisk);
+    operator.setAdoptsNodeState(true);
+    restartControllers();
+
+    assertRecovery();
+  }
+
+  /** The controllers choose the new head from reports that lack offset 3. */
+  @RepeatedTest(SEED_COUNT)
+  void keepsTheEntriesOfACurrentDiskThatLacksTheMarkerOfItsLastEpoch() {
+    startChain(3);
+    nodeC.losePower();
+    waitForMembers(nodeA, nodeB);
+    runFor(2_000);
+    var firstReports = new HashMap<NodeIdentity, List<ReplicaReport>>();
+    cluster.setPollFilter(
+        poll ->
+            poll.withReports(
+                poll.suspicions(),
+                firstReports.computeIfAbsent(poll.node().identity(), _ -> poll.replicas())));
+    runFor(1_000);
+    appendEntries(1);
+    nodeA.losePower();
+    waitForMembers(nodeB, nodeA);
+    cluster.setPollFilter(poll -> poll);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    network.healNetwork();
+    List.of(nodeB, nodeC).forEach(SimulatedNode::wipeDisk);
+    operator.setAdoptsNodeState(true);
+    restartControllers();
+
+    assertRecovery();
+  }
+
+  private void waitUntilLogIsBelowCommitOffset() {
+    waitUntil(
+        "the adopted log waits",
+        () ->
+            operator.getLogs().stream()
+                .anyMatch(status -> status.waitReason().contains("below the commit offset")));
+  }
+
+  private void restartControllers() {
+    cluster.getConsensus().rollBackLog(cluster.getConsensus().getCommandCount());
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void keepsTheEntriesThatRestoredControllersKnowAsCommitted() {
+    startChain(3);
+    runFor(2_000);
+    appendEntries(1);
+    nodeA.losePower();
+    replaceEntryOfHead(4);
+    operator.setAdoptsNodeState(true);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getConsensus().restoreLog(cluster.getConsensus().getCommandCount());
+
+    wipeLaterChain(4);
+    waitUntilLogIsBelowCommitOffset();
+    acceptLostEnd(0);
+
+    assertRecovery();
+    assertThat(getChain().repairs().acceptedLosses().getFirst().fromOffset()).isEqualTo(4);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void namesTheEntryThatAnAdoptionHasHiddenInTheNextPreview() {
+    startChain(3);
+    runFor(2_000);
+    storeOnlyOnHead(3);
+    isolateFromServers(nodeA);
+    replaceEntryOfHead(3);
+    appendEntries(1);
+    runFor(2_000);
+    operator.setAdoptsNodeState(true);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getConsensus().restoreLog(cluster.getConsensus().getCommandCount());
+    wipeLaterChain(3);
+    waitUntilLogIsBelowCommitOffset();
+
+    var previews = new ArrayList<AdminResponse>();
+    operator.sendRequest(
+        new AdminRequest.AcceptDataLoss(Operator.TOPIC, 0, 0, 0, true), previews::add);
+    waitUntil("the preview has arrived", () -> !previews.isEmpty());
+
+    assertThat(previews.toString()).contains("at offset 3.", "gives up offsets 3 to 3");
+    acceptLostEnd(3);
+    assertEntryIsHidden(3);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void hidesTheReplacedEntryAfterARestoreOfTheControllers() {
+    startChain(3);
+    runFor(2_000);
+    storeOnlyOnHead(3);
+    isolateFromServers(nodeA);
+    replaceEntryOfHead(3);
+    operator.setAdoptsNodeState(true);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getConsensus().restoreLog(cluster.getConsensus().getCommandCount());
+
+    wipeLaterChain(3);
+
+    assertEntryIsHidden(3);
   }
 
   @RepeatedTest(SEED_COUNT)
