@@ -9,4 +9,7 @@
 - **Rerun:** All keys keep their values, before and after the next compaction.
 - **Cost:** A pending compaction is repeated after a lost end of the snapshot log.
 - **Regression:** The first fix also abandoned the snapshot after a restore whose last object preceded the trim, so superseded values returned until the next compaction. `ArchiveRestoreIT.restoresACompactedTopic` failed in one of three CI runs.
-  A snapshot now stays if the compacted log has a later lost end too; `keepsUntrimmedSnapshotIfBothLogsHaveALaterLostEnd` tests that. It would stay wrongly if that log first assigned all its offsets again, and then lost its end before the next compaction.
+  A snapshot now stays if the compacted log has a later lost end too; `keepsUntrimmedSnapshotIfBothLogsHaveALaterLostEnd` tests that.
+- **Double fault:** The snapshot then stayed wrongly if that log first assigned all its offsets again, and then lost its end before the next compaction. It now stays only if the log's entry at its end offset
+  is at most 1 s newer than the compaction. A reassigned offset is newer by at least an upload and a cold start. A fingerprint would need no clock, but a new manifest format.
+  `abandonsUntrimmedSnapshotIfItsLogHasAssignedItsOffsetsAgainBeforeALostEnd` fails without this. It costs one read, only while a pending snapshot precedes lost ends of both logs.

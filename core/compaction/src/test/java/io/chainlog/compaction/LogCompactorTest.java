@@ -307,6 +307,34 @@ final class LogCompactorTest {
   }
 
   @Test
+  void abandonsUntrimmedSnapshotIfItsLogHasAssignedItsOffsetsAgainBeforeALostEnd() {
+    changeSetting("max.compaction.lag.ms", "0");
+    appendKeys(2);
+    appendValue("last", 1);
+    compactAfter(HOUR_MS);
+    appendValue("key-0", 1);
+    appendValue("key-1", 1);
+    cluster.timeMs += HOUR_MS;
+    assertThat(runStep()).isEqualTo(Step.SNAPSHOT);
+    cluster.log.entries.tailMap(3L).clear();
+    cluster.log.endOffset = 3;
+    cluster.timeMs += 2_000;
+    appendValue("new", 1);
+    appendValue("newest", 1);
+    for (var log : List.of(cluster.log, cluster.snapshots)) {
+      log.gaps.add(new LogGap(log.endOffset, 1000, LogGap.Kind.END));
+      log.endOffset = 1000;
+    }
+
+    appendValue("after-gap", 1);
+    compactAfter(HOUR_MS);
+
+    assertThat(reader.readEntries(LOG, 0, 10).join().entries())
+        .map(entry -> new String(entry.getKey(), UTF_8))
+        .startsWith("key-0", "key-1", "last", "new");
+  }
+
+  @Test
   void abandonsUntrimmedSnapshotWithAnEntryOfALostRange() {
     changeSetting("max.compaction.lag.ms", "0");
     appendKeys(3);

@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The state of the log that holds the snapshots of a compacted log. */
 public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifest) {
+  /** How far the timestamp of an entry can be ahead of the cluster time. */
+  private static final long MAX_CLOCK_SKEW_MS = 1000;
+
   /** The result has every snapshot that was complete before the call. */
   public static CompletableFuture<SnapshotLog> fetchState(LogSource source, LogName compactedLog) {
     var name =
@@ -37,7 +40,8 @@ public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifes
                 state.isAheadOf(compactedOffset)
                     ? source
                         .getOffsetRange(compactedLog)
-                        .thenCompose(logRange -> state.selectValidState(source, logRange))
+                        .thenCompose(
+                            logRange -> state.selectValidState(source, compactedLog, logRange))
                     : CompletableFuture.completedFuture(state));
   }
 
@@ -56,7 +60,8 @@ public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifes
     return manifest.endOffset() > compactedOffset && coversOffset(compactedOffset);
   }
 
-  private CompletableFuture<SnapshotLog> selectValidState(LogSource source, LogRange logRange) {
+  private CompletableFuture<SnapshotLog> selectValidState(
+      LogSource source, LogName compactedLog, LogRange logRange) {
     if (!isAheadOf(logRange.getCompactedOffset())) {
       return CompletableFuture.completedFuture(this);
     }
@@ -75,16 +80,22 @@ public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifes
     }
     return usesLostEntry.thenCompose(
         isUsed ->
-            isUsed || isRecoveredWithoutItsLog(logRange)
-                ? selectPreviousState(source, logRange, /* requiresCoverage= */ !isUsed)
-                : CompletableFuture.completedFuture(this));
+            (isUsed
+                    ? CompletableFuture.completedFuture(true)
+                    : isRecoveredWithoutItsLog(source, compactedLog, logRange))
+                .thenCompose(
+                    isInvalid ->
+                        isInvalid
+                            ? selectPreviousState(
+                                source, compactedLog, logRange, /* requiresCoverage= */ !isUsed)
+                            : CompletableFuture.completedFuture(this)));
   }
 
   /**
    * Keeps this snapshot if it is applied, or if only it has the compacted keys and that suffices.
    */
   private CompletableFuture<SnapshotLog> selectPreviousState(
-      LogSource source, LogRange logRange, boolean requiresCoverage) {
+      LogSource source, LogName compactedLog, LogRange logRange, boolean requiresCoverage) {
     long compactedOffset =
         logRange.getCompactedOffset() > logRange.startOffset() ? logRange.getCompactedOffset() : 0;
     return awaitsTrim(source)
@@ -93,17 +104,30 @@ public record SnapshotLog(LogName name, LogRange range, SnapshotManifest manifes
                 isPending
                     ? findManifest(source, name, range, manifest.firstPageOffset() - 1)
                         .thenApply(previous -> new SnapshotLog(name, range, previous))
-                        .thenCompose(previous -> previous.selectValidState(source, logRange))
+                        .thenCompose(
+                            previous -> previous.selectValidState(source, compactedLog, logRange))
                     : CompletableFuture.completedFuture(this))
         .thenApply(
             selected ->
                 requiresCoverage && !selected.coversOffset(compactedOffset) ? this : selected);
   }
 
-  /** A restore gives the compacted log a later lost end too, and assigns no offset again. */
-  private boolean isRecoveredWithoutItsLog(LogRange logRange) {
-    return hasLostEndFrom(range, manifest.endPageOffset())
-        && !hasLostEndFrom(logRange, manifest.endOffset() + 1);
+  /**
+   * A restore gives the compacted log a later lost end too, and assigns no offset again. The entry
+   * at the end offset then precedes the compaction, which tells it from a rollback and a later
+   * loss.
+   */
+  private CompletableFuture<Boolean> isRecoveredWithoutItsLog(
+      LogSource source, LogName compactedLog, LogRange logRange) {
+    boolean hasLostEnd = hasLostEndFrom(range, manifest.endPageOffset());
+    if (!hasLostEnd || !hasLostEndFrom(logRange, manifest.endOffset() + 1)) {
+      return CompletableFuture.completedFuture(hasLostEnd);
+    }
+    return source
+        .read(compactedLog, manifest.endOffset(), 1)
+        .thenApply(
+            result ->
+                result.entries().get(0).getTimestampMs() > manifest.timeMs() + MAX_CLOCK_SKEW_MS);
   }
 
   private static boolean hasLostEndFrom(LogRange range, long offset) {
