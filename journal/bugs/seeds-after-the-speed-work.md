@@ -16,7 +16,7 @@ The fault model should not let the damage of a read cancel that of a write.
 
 ## 132010376: the archive is incomplete
 
-A product bug: the archiver and the nodes wait for each other. No entry is lost.
+A product bug, [since fixed](archive-fork-at-trim-offset.md): the archiver and the nodes wait for each other. No entry is lost.
 
 1. The log is archived below offset 59 and trimmed below 58. The last object holds only offset 58.
 2. The controllers are restored, and the adoption starts a new history. At 7.269 s one read of that intact object is damaged.

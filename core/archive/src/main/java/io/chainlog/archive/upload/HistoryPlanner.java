@@ -103,7 +103,7 @@ final class HistoryPlanner {
         if (object.getEnd().offset() < status.trimOffset()) {
           return null;
         }
-        if (LogComparator.isPrefixOfLog(cluster, archive, object)) {
+        if (LogComparator.isPrefixOfLog(cluster, job, archive, object)) {
           return object;
         }
       } catch (ArchiveIntegrityException e) {

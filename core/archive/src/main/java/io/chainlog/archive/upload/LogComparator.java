@@ -5,6 +5,7 @@ import io.chainlog.archive.read.ArchivedLog;
 import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
+import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.protocol.EntryFingerprints;
 import io.chainlog.protocol.LostRangeMessage;
 import java.util.List;
@@ -20,10 +21,10 @@ final class LogComparator {
    * caller must check that {@code object} reaches the trim offset.
    */
   static boolean isPrefixOfLog(
-      ClusterConnection cluster, ArchivedLog archive, ArchiveObject object) {
+      ClusterConnection cluster, UploadJob job, ArchivedLog archive, ArchiveObject object) {
     var log = new LogName(archive.getLocation().topic(), archive.getLocation().logIndex());
     long offset = object.getEnd().offset() - 1;
-    while (offset >= archive.getStartOffset()) {
+    while (offset >= Math.max(archive.getStartOffset(), findFirstComparableOffset(job))) {
       long fingerprint;
       try {
         List<LogEntry> entries =
@@ -57,5 +58,16 @@ final class LogComparator {
           || fingerprint == holder.readFingerprint(offset);
     }
     return true;
+  }
+
+  /**
+   * Until an archiver has reported a history, the nodes read trimmed entries from the one that
+   * agrees with all others. That would prove nothing, and fails during a conflict, which only the
+   * report ends.
+   */
+  private static long findFirstComparableOffset(UploadJob job) {
+    return ArchiveReference.isServed(job.topic()) && job.log().digest().isEmpty()
+        ? job.log().trimOffset()
+        : 0;
   }
 }

@@ -237,7 +237,7 @@ public final class LogUploader {
     if (lastEnd.offset() < end.offset()) {
       throw archive.createMissingFailure(lastEnd.offset());
     }
-    if (last != null && !LogComparator.isPrefixOfLog(cluster, archive, last)) {
+    if (last != null && !LogComparator.isPrefixOfLog(cluster, job, archive, last)) {
       throw ArchiveIntegrityException.createForeign(
           last.getUrl(), "its entries differ from those of log " + job.getLocation());
     }

@@ -2,6 +2,7 @@ package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.chainlog.archive.store.MemoryObjectStore;
 import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetReservation;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -206,6 +207,27 @@ class ArchiveAdoptionScenarioTest extends ArchivedScenario {
     waitUntil("the archive is set", archive::isEnabled);
     runFor(2_000);
     return cluster.getNodes().stream().map(node -> node.getDirectory().copySyncedState()).toList();
+  }
+
+  /** The new history forks at the trim offset, and conflicts with the old one until its upload. */
+  @RepeatedTest(SEED_COUNT)
+  void replacesADamagedObjectThatStartsAtTheTrimOffset() {
+    archiveEntries(10);
+    archiveAndTrim(1);
+    String key = findObjectKey(getChain().trimOffset());
+    MemoryObjectStore store = cluster.getBucket().getStore();
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(client::closeConnection);
+    byte[] content = store.deleteObject(key);
+    content[20] ^= 1;
+    store.createObject(key, List.of(content));
+
+    startAdoption(0);
+    assertRecovery();
+
+    waitUntil("the archive is complete", archive::isComplete);
+    assertThat(findObjectKey(13)).isNotEqualTo(key);
+    assertSubscriberGetsAllEntries(getMembers().getFirst());
   }
 
   private void adoptDisks(List<MemoryDirectory> disks) {
