@@ -43,6 +43,7 @@ class AdoptedFieldsTest {
           "deletions",
           "copyRestrictions",
           "outOfSpace",
+          "needsLearners",
           "archive",
           "archiveHistoryId",
           "archivePosition",

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param archivePosition the marker to which the reference of a fenced epoch extends its log from
  *     the archive
  * @param archiveSearch present from a lost end until a later epoch has become active
+ * @param needsLearners whether the log cannot commit without a learner, so that none may pause for
+ *     the backlog of its disk. It is set only while one has a backlog.
  */
 public record RepairOrders(
     @JsonProperty(defaultValue = "[]") List<DeletionOrder> deletions,
@@ -27,9 +29,10 @@ public record RepairOrders(
     @JsonProperty(defaultValue = "[]") List<OffsetRange> acceptedLosses,
     @SinceVersion(ClusterVersion.RELEASE_1_2) long archiveHistoryId,
     @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable LogPosition archivePosition,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable ArchiveSearch archiveSearch) {
+    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable ArchiveSearch archiveSearch,
+    @SinceVersion(ClusterVersion.RELEASE_1_3) boolean needsLearners) {
   public static final RepairOrders NONE =
-      new RepairOrders(List.of(), List.of(), List.of(), false, List.of(), 0, null, null);
+      new RepairOrders(List.of(), List.of(), List.of(), false, List.of(), 0, null, null, false);
 
   /** The node copies no entry below {@code fromOffset}. */
   public record CopyRestriction(String nodeId, long fromOffset) {}

@@ -130,6 +130,21 @@ public record ChainView(
         && !candidate.node().isInMaintenance();
   }
 
+  /**
+   * Returns whether no replica should move to {@code candidate}. A missing site is worth a second
+   * try with an avoided node, once it has followed the log for a while without any suspicion.
+   */
+  boolean avoidsMoveTo(ReplicaView candidate) {
+    return candidate.avoided()
+        && !(wouldAddSite(candidate)
+            && candidate.hasAllEntries()
+            && candidate.durations().learnerMs() >= Timeouts.BALANCE_MS
+            && !candidate.node().hasHighSteal()
+            && Admission.listLearners(this, getRegisteredMembers(), Suspicion.Severity.LATE)
+                .stream()
+                .anyMatch(candidate::isSameNode));
+  }
+
   public long countLiveMembers() {
     return getRegisteredMembers().stream().filter(member -> member.node().isLive()).count();
   }

@@ -40,9 +40,22 @@ public final class LogPlanner {
     }
     // Last, so that a recovered head learns the losses together with its epoch.
     LogRecord log = ReportRecorder.recordGaps(view.withLog(change.log()));
+    log = recordNeedForLearners(health, log);
     return new Plan(
         log.equals(original.log()) ? null : new Change.PutLog(log, change.cause()),
         isSettled(health));
+  }
+
+  /** A chain that cannot shrink lists its failed members, so a learner cannot tell this itself. */
+  private static LogRecord recordNeedForLearners(ChainHealth health, LogRecord next) {
+    ChainView view = health.getView();
+    boolean isNeeded =
+        view.getRegisteredLearners().stream()
+                .anyMatch(learner -> learner.node().getDiskBacklogMs() > 0)
+            && (view.log().isFenced() || health.isBelowMinimum());
+    return isNeeded == next.chain().repairs().needsLearners()
+        ? next
+        : next.editLog().setNeedsLearners(isNeeded).buildLog();
   }
 
   private static LogRecord cancelObsoleteMove(ChainView view, Placement placement) {
@@ -59,7 +72,7 @@ public final class LogPlanner {
     ReplicaView target = view.replicas().get(move.targetNode());
     if (target != null
         && (target.isDiverged()
-            || target.avoided()
+            || view.avoidsMoveTo(target)
             || target.isCopyStalled()
             || view.isStalledLearner(target))) {
       return false;

@@ -44,6 +44,7 @@ public final class LogEditor {
   private List<OffsetRange> acceptedLosses;
   private List<LogPosition> committedTermStarts;
   private boolean outOfSpace;
+  private boolean needsLearners;
   private @Nullable LogPosition referencePosition;
   private @Nullable ReplicaMove move;
   private @Nullable ArchiveProgress archive;
@@ -59,6 +60,7 @@ public final class LogEditor {
     lostRanges = chain.repairs().lostRanges();
     acceptedLosses = chain.repairs().acceptedLosses();
     outOfSpace = chain.repairs().outOfSpace();
+    needsLearners = chain.repairs().needsLearners();
     log.copyTargets().forEach(target -> copyTargets.put(target.nodeId(), target));
     epochs = new ArrayList<>(log.epochs());
     dataLosses = new ArrayList<>(log.dataLosses());
@@ -352,6 +354,11 @@ public final class LogEditor {
     return this;
   }
 
+  public LogEditor setNeedsLearners(boolean value) {
+    needsLearners = value;
+    return this;
+  }
+
   public LogEditor raiseTrimOffset(long offset) {
     trimOffset = Math.max(trimOffset, offset);
     return this;
@@ -422,7 +429,8 @@ public final class LogEditor {
                 referencePosition != null && referencePosition.equals(archivePosition)
                     ? archivePosition
                     : null,
-                archiveSearch));
+                archiveSearch,
+                needsLearners));
     return new LogRecord(
         original.topic(),
         original.index(),

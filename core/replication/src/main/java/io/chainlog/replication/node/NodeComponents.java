@@ -173,11 +173,12 @@ final class NodeComponents implements PeerMessenger {
   }
 
   /**
-   * Returns whether the replica of {@code logId} is a learner of a full chain, and must leave a
-   * saturated disk to this node's members, for which clients wait.
+   * Returns whether the replica of {@code logId} is a learner of a full chain that can commit, and
+   * must leave a saturated disk to this node's members, for which clients wait. An earlier cluster
+   * version does not say whether the chain can commit.
    */
   boolean mustYieldDisk(int logId) {
-    if (!diskBacklog.isSaturated()) {
+    if (!diskBacklog.isSaturated() || table.getClusterVersion() < ClusterVersion.RELEASE_1_3) {
       return false;
     }
     ChainConfiguration chain = table.findChain(logId);
@@ -186,6 +187,7 @@ final class NodeComponents implements PeerMessenger {
         && topic != null
         && chain.learners().contains(identity)
         && chain.members().size() >= topic.chainLength()
+        && !chain.repairs().needsLearners()
         && store.getLogs().stream()
             .map(log -> table.findChain(log.getLogId()))
             .anyMatch(other -> other != null && other.findMemberIndex(identity) >= 0);

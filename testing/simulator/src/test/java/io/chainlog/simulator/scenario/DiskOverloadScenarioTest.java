@@ -3,9 +3,11 @@ package io.chainlog.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ChainConfiguration;
+import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.CostModel;
 import io.chainlog.simulator.cluster.DiskThrottle;
+import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.workload.Fleet;
@@ -80,6 +82,22 @@ class DiskOverloadScenarioTest extends Scenario {
     assertThat(cluster.getMembers(cluster.getChains().getLast())).doesNotContain(crashed);
     fleet.runLoad(APPENDS_PER_SECOND, 7_000);
     assertThat(getMembers()).doesNotContain(stalled);
+    assertRecovery();
+  }
+
+  /** Such a chain keeps its failed member listed, so its standby looks like any other. */
+  @RepeatedTest(1)
+  void replacesCrashedMemberOfChainThatCannotShrinkDuringTheOverload() {
+    startFleet();
+    operator.sendRequest(new AdminRequest.SetChainLength(Operator.TOPIC, 3, 3, false, 0));
+    cluster.getNodes().forEach(DiskOverloadScenarioTest::capDisk);
+    fleet.runLoad(2 * APPENDS_PER_SECOND, 3_000);
+    SimulatedNode crashed = getMembers().get(1);
+    crashed.crashProcess();
+
+    fleet.runLoad(2 * APPENDS_PER_SECOND, 2_500);
+
+    assertThat(cluster.getChains()).noneMatch(chain -> cluster.getMembers(chain).contains(crashed));
     assertRecovery();
   }
 
