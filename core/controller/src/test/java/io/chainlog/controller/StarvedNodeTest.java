@@ -301,11 +301,46 @@ class StarvedNodeTest extends LoadFixture {
     assertThat(cluster.getMemberIds()).contains(quietSpare.id);
   }
 
+  @Test
+  void readmitsStarvedFollowerIfThereIsNoOtherNode() {
+    startBusyLog(3);
+    ModelNode starved = cluster.getMember(2);
+    starveNode(starved, 60);
+    setCommitLag(BACKLOG_ENTRY_COUNT);
+    cluster.waitUntil(300, () -> !cluster.getMemberIds().contains(starved.id));
+    setCommitLag(0);
+
+    cluster.runFor(4000);
+    assertThat(cluster.getMemberIds()).hasSize(2);
+    cluster.waitUntil(2000, () -> cluster.getMemberIds().contains(starved.id));
+  }
+
+  @Test
+  void replacesFailedMemberWithASpareIfItsStarvedStandbyDelaysAppends() {
+    startBusyLog(6);
+    ModelNode standby = cluster.getNode(listStandbyIds(cluster.getLog()).getFirst());
+    starveNode(standby, 60);
+    cluster.runFor(1000);
+
+    cluster.getMember(1).killProcess();
+    long lateMs = 0;
+    for (int elapsedMs = 0; elapsedMs < 30_000; elapsedMs += 50) {
+      boolean isMember = cluster.getMemberIds().contains(standby.id);
+      setCommitLag(isMember ? BACKLOG_ENTRY_COUNT : 0);
+      lateMs += isMember ? 50 : 0;
+      cluster.runFor(50);
+    }
+
+    assertThat(cluster.getMemberIds()).hasSize(3).doesNotContain(standby.id);
+    assertThat(lateMs).isLessThanOrEqualTo(300);
+  }
+
   /** 3,000 entries are a wait of 150 ms, and 20,000 one of a second. */
   @ParameterizedTest
   @CsvSource({"3000, 300", "20000, 0"})
-  void shortensChainOnlyForALastingWaitAndReadmitsTheFollower(int lagEntryCount, long toleratedMs) {
+  void shortensChainOnlyForALastingWaitWhileManyHostsSteal(int lagEntryCount, long toleratedMs) {
     startBusyLog(3);
+    cluster.nodes.forEach(node -> node.setStealPercent(25));
     ModelNode starved = cluster.getMember(2);
     starveNode(starved, 60);
     setCommitLag(lagEntryCount);

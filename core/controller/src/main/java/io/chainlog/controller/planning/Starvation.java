@@ -17,7 +17,7 @@ public final class Starvation {
   /** Commits are late from this wait. Twice that pays for a swap or a handover. */
   private static final long LATE_DELAY_MS = 100;
 
-  /** A wait of this length, or late commits for this long, also pay for a shorter chain. */
+  /** A wait of this length, or late commits for this long, pay for a shorter chain on any hosts. */
   private static final long MAX_DELAY_MS = 400;
 
   /** Heads do three fifths of a node's work, so their handovers make up for a smaller loss. */
@@ -164,7 +164,8 @@ public final class Starvation {
     // If all members are starved, only a vacancy brings a better node.
     return !standbys.isEmpty()
         || (waitMs >= MAX_DELAY_MS && starved.node().health().starved())
-        || (isOverdue() && others.stream().anyMatch(other -> isBetter(other, starved)));
+        || ((isOverdue() || starved.node().health().starvedAlone())
+            && others.stream().anyMatch(other -> isBetter(other, starved)));
   }
 
   /** A node's figure falls slowly, so a low one has held for seconds. */
