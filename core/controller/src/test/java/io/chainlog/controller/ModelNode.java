@@ -421,6 +421,12 @@ final class ModelNode implements PollConnection {
     return busy ? ChainActivity.BUSY : ChainActivity.IDLE;
   }
 
+  private CopyProgress.Blocker getCopyBlocker(int logId) {
+    return chains.containsKey(logId) && chains.get(logId).repairs().getCopyStartOffset(id) > 0
+        ? CopyProgress.Blocker.RESTRICTED
+        : copyBlocker;
+  }
+
   Poll createPoll() {
     var reports = new ArrayList<ReplicaReport>();
     replicas.forEach(
@@ -448,7 +454,7 @@ final class ModelNode implements PollConnection {
                             / (replica.storedBytes == 0 ? 60 : 1),
                         replica.storedBytes,
                         0,
-                        copyBlocker,
+                        getCopyBlocker(logId),
                         false),
                     createActivity(logId),
                     List.of(),

@@ -6,6 +6,8 @@ import io.chainlog.cluster.Suspicion.Slowness;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.LogStatus;
+import io.chainlog.cluster.admin.Reconfiguration;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,11 @@ class ReturningHolderTest extends LoadFixture {
 
   /** Starts six nodes in three domains, and one log with a standby. */
   private void startLog(Labels labels, long logBytes) {
+    startLog(labels, logBytes, /* appendsPerSecond= */ 1000);
+    assertThat(listStandbyIds(cluster.getLog())).hasSize(1);
+  }
+
+  private void startLog(Labels labels, long logBytes, long appendsPerSecond) {
     cluster = new ModelCluster(0);
     for (int index = 0; index < 6; index++) {
       ModelNode node = addNode(4);
@@ -39,9 +46,8 @@ class ReturningHolderTest extends LoadFixture {
     cluster.logBytes = logBytes;
     cluster.nodes.forEach(
         node -> node.replicas.values().forEach(replica -> replica.storedBytes = logBytes));
-    cluster.appendRatesByLogId.put(0, 1000L);
+    cluster.appendRatesByLogId.put(0, appendsPerSecond);
     cluster.runFor(30_000);
-    assertThat(listStandbyIds(cluster.getLog())).hasSize(1);
     cluster.copiedBytes = 0;
   }
 
@@ -201,5 +207,123 @@ class ReturningHolderTest extends LoadFixture {
     selectFollower().killProcess();
     cluster.runFor(330_000);
     assertThat(cluster.getMemberIds().stream().map(this::getDomainIndex)).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, 100000000, 15000",
+    "NONE, 8000000000, 240000",
+    "RACKS, 100000000, 15000",
+    "RACKS, 8000000000, 240000",
+    "SITES, 100000000, 15000",
+    "SITES, 8000000000, 240000"
+  })
+  void copiesNothingAfterShutdownInLogWithoutStandby(Labels labels, long logBytes, long downMs) {
+    startLog(labels, logBytes, /* appendsPerSecond= */ 0);
+    List<String> memberIds = cluster.getMemberIds();
+    ModelNode node = stopFollower();
+    cluster.runFor(downMs);
+    node.startProcess();
+
+    assertReturnsWithoutCopy(memberIds);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void copiesNothingAfterPauseInLogWithoutStandby(Labels labels) {
+    startLog(labels, LOG_BYTES, /* appendsPerSecond= */ 0);
+    List<String> memberIds = cluster.getMemberIds();
+    ModelNode node = cluster.getMember(1);
+    node.paused = true;
+    cluster.runFor(8000);
+    node.paused = false;
+
+    assertReturnsWithoutCopy(memberIds);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void copiesNothingAfterCrashInLargeLogWithoutStandby(Labels labels) {
+    startLog(labels, 2_000_000_000_000L, /* appendsPerSecond= */ 0);
+    crashAndRestartFollower(180_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "copy-after-crash", message = "copied bytes")
+  void copiesNothingAfterCrashInSmallLogWithoutStandby() {
+    startLog(Labels.NONE, LOG_BYTES, /* appendsPerSecond= */ 0);
+    crashAndRestartFollower(5000);
+  }
+
+  @Test
+  void copiesLogOnceStoppedHolderHasStayedDown() {
+    startLog(Labels.NONE, LOG_BYTES, /* appendsPerSecond= */ 0);
+    stopFollower();
+
+    cluster.runFor(310_000);
+
+    assertThat(cluster.getLog().state()).isEqualTo(LogStatus.State.WHOLE);
+  }
+
+  @Test
+  void copiesLogAtOnceIfAnotherMemberCrashesWhileStoppedHolderIsAwaited() {
+    startLog(Labels.NONE, LOG_BYTES, /* appendsPerSecond= */ 0);
+    stopFollower();
+    cluster.runFor(5000);
+
+    cluster.getMember(1).killProcess();
+    cluster.runFor(10_000);
+
+    assertThat(cluster.getLog().state()).isEqualTo(LogStatus.State.WHOLE);
+  }
+
+  @Test
+  void returnsToSiteWhoseOnlyNodeCausedFenceOnceThatIsFitAsStandby() {
+    startLog(Labels.SITES, LOG_BYTES);
+    ModelNode head = cluster.getMember(0);
+    cluster.nodes.stream()
+        .filter(node -> node != head && node.site.equals(head.site))
+        .forEach(ModelNode::killProcess);
+    cluster.runFor(400_000);
+    List<ModelNode> followers = List.of(cluster.getMember(1), cluster.getMember(2));
+    assertThat(cluster.getMember(0)).isSameAs(head);
+    head.diskStalled = true;
+    followers.forEach(ModelNode::killProcess);
+    cluster.runFor(500);
+    followers.forEach(ModelNode::startProcess);
+    cluster.runFor(5000);
+    assertThat(cluster.getChanges())
+        .anyMatch(change -> change.kind() == Reconfiguration.Kind.FENCE);
+    assertThat(cluster.getMemberIds()).hasSize(3).doesNotContain(head.id);
+
+    head.diskStalled = false;
+    cluster.runFor(20_000);
+
+    assertThat(cluster.getMemberIds()).as("members").contains(head.id);
+    assertThat(cluster.getMemberIds().stream().map(this::getDomainIndex)).doesNotHaveDuplicates();
+  }
+
+  private ModelNode stopFollower() {
+    ModelNode node = cluster.getMember(1);
+    node.stopping = true;
+    cluster.waitUntil(1000, () -> !cluster.getMemberIds().contains(node.id));
+    node.shutDownProcess();
+    return node;
+  }
+
+  private void crashAndRestartFollower(long downMs) {
+    List<String> memberIds = cluster.getMemberIds();
+    ModelNode node = cluster.getMember(1);
+    node.killProcess();
+    cluster.runFor(downMs);
+    node.startProcess();
+    assertReturnsWithoutCopy(memberIds);
+  }
+
+  private void assertReturnsWithoutCopy(List<String> memberIds) {
+    cluster.runFor(120_000);
+    assertThat(cluster.copiedBytes).as("copied bytes").isZero();
+    assertThat(cluster.getLog().state()).isEqualTo(LogStatus.State.WHOLE);
+    assertThat(cluster.getMemberIds()).containsExactlyInAnyOrderElementsOf(memberIds);
   }
 }

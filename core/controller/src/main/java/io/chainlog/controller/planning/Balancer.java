@@ -200,7 +200,7 @@ public final class Balancer {
       ChainView view, ReplicaView holder, NodeView source, Placement placement) {
     return holder.node().isLive()
         && !holder.node().isInMaintenance()
-        && (holder.avoided()
+        && (view.avoidsMoveTo(holder)
             || holder.node().isSlow()
             || !placement.getSpace().fitsCopy(view, holder)
             || !placement.getSpace().fitsGrowth(view, holder)
@@ -307,7 +307,7 @@ public final class Balancer {
     return candidate.node().acceptsPlannedRole()
         && !view.isMember(candidate)
         && !candidate.isDiverged()
-        && !candidate.avoided()
+        && !view.avoidsMoveTo(candidate)
         && view.getChain().repairs().findDeletion(candidate.getIdentity()) == null
         && placement.getSpace().fitsCopy(view, candidate)
         && placement.getSpace().fitsGrowth(view, candidate);

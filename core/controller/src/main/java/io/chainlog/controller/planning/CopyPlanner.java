@@ -228,6 +228,12 @@ final class CopyPlanner {
   private long computeWaitMs(ReplicaView holder) {
     boolean isTarget = view.log().findCopyTarget(holder.getIdentity()) != null;
     long storedBytes = holder.node().poll() == null ? view.getLogBytes() : holder.getStoredBytes();
+    // A shutdown is no fault, so the disk still has its copy, and its process is expected back.
+    if (holder.node().isStopping()) {
+      return storedBytes > ChainView.SHORT_COPY_BYTES
+          ? Timeouts.MAX_HOLDER_WAIT_MS
+          : Timeouts.TARGET_RESTART_MS;
+    }
     // A silent process is more often paused than lost.
     long minWaitMs = holder.node().disconnected() ? Timeouts.SPARE_DELAY_MS : Timeouts.BALANCE_MS;
     return Math.clamp(

@@ -225,15 +225,16 @@ public final class StandbyPlanner {
                     .thenComparingDouble(holder -> loads.computeWorkPerCore(holder.node(), 0))
                     .thenComparingLong(view::estimateBytesToCopy))
             .toList();
-    boolean awaitsFormerMember = awaitsFormerMember(view);
+    // A spare that a returning member has displaced is a holder too, but must copy the log.
+    boolean allowsCopy = !awaitsFormerMember(view) && view.getAppendsPerSecond() > 0;
     for (ReplicaView holder : formerMembers) {
       if (holder.report() != null
-          && (!awaitsFormerMember || HolderWait.holdsMostOfLog(view, holder))
+          && (allowsCopy || HolderWait.holdsMostOfLog(view, holder))
           && isCandidate(view, holder, allowsIdleNode)) {
         return holder;
       }
     }
-    if (awaitsFormerMember || view.getAppendsPerSecond() == 0) {
+    if (!allowsCopy) {
       return null;
     }
     List<NodeView> members = view.getRegisteredMembers().stream().map(ReplicaView::node).toList();
