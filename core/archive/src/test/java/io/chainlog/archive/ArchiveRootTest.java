@@ -101,6 +101,24 @@ class ArchiveRootTest extends ArchiveFixture {
   }
 
   @Test
+  void continuesAfterAColdStartOnlyInAHistoryThatBeganAfterTheStop() {
+    ModelLog copy = log.copyLog(2);
+    copy.appendBatches(2);
+    copy.uploadAll(store);
+    long copyTimeMs = StoredHistory.readHistory(store, ModelLog.LOCATION, 2).timeMs();
+
+    assertThat(findEndAfterStop(copyTimeMs)).isEqualTo(ArchiveEnd.NONE);
+    assertThat(findEndAfterStop(copyTimeMs - 1).position().offset()).isEqualTo(36);
+  }
+
+  private ArchiveEnd findEndAfterStop(long stopTimeMs) {
+    var epochs = EpochHistory.createHistory(List.of(new LogPosition(1, 0)));
+    var search = new ArchiveSearch(5, List.of(), 0, stopTimeMs);
+    return ArchiveEnds.findContinuation(
+        store, ModelLog.LOCATION, 1, new EndQuery(search, 5, 0, epochs, 30, 30, 30));
+  }
+
+  @Test
   @ExpectedFailure(bug = "archive-unmounted-at-start", message = "keys below the mount point")
   void createsNoArchiveBelowAMountPointWhenItsUrlIsSetAgain() {
     log.historyId = 2;

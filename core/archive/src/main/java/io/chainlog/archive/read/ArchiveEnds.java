@@ -18,6 +18,7 @@ import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.archive.EndQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,14 +55,14 @@ public final class ArchiveEnds {
    * of the earlier choice, which that of a copy of the cluster has not. A choice that adds nothing
    * to the replica excludes none, because a later history can start after its end.
    *
-   * @param historyId the only history to consider, or 0
+   * @param historyId unless it is 0, the only history to consider from before the search's stop time
    */
   public static ArchiveEnd findContinuation(
       ObjectStore store, LogLocation location, long historyId, EndQuery query) {
     ArchivedLog selected = null;
     ArchiveEnd end = null;
     var failures = new TreeMap<Long, ArchiveIntegrityException>();
-    for (ArchivedLog log : listHistories(store, location, historyId, failures)) {
+    for (ArchivedLog log : listHistories(store, location, historyId, query.search().stopTimeMs(), failures)) {
       try {
         if (agreesWithReplica(log, query)
             && (end == null
@@ -125,11 +126,22 @@ public final class ArchiveEnds {
       ObjectStore store,
       LogLocation location,
       long historyId,
+      long stopTimeMs,
       Map<Long, ArchiveIntegrityException> failures) {
     var histories = new ArrayList<ArchivedLog>();
-    for (long id : historyId == 0 ? location.listHistoryIds(store) : List.of(historyId)) {
+    var historyIds = new LinkedHashSet<Long>();
+    if (historyId == 0 || stopTimeMs > 0) {
+      historyIds.addAll(location.listHistoryIds(store));
+    }
+    if (historyId != 0) {
+      historyIds.add(historyId);
+    }
+    for (long id : historyIds) {
       try {
-        histories.add(ArchivedLog.openHistory(store, location, id));
+        ArchivedLog log = ArchivedLog.openHistory(store, location, id);
+        if (historyId == 0 || id == historyId || log.getHistory().timeMs() > stopTimeMs) {
+          histories.add(log);
+        }
       } catch (ArchiveIntegrityException e) {
         failures.put(id, e);
       }

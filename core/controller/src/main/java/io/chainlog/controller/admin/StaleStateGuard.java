@@ -260,6 +260,8 @@ public final class StaleStateGuard {
     var changes = new ArrayList<Change>();
     changes.add(new Change.PutSettings(state.getSettings().withRestore(next)));
     var signs = new RollbackSigns(state, observations.viewNodes(nowMs));
+    long stopTimeMs =
+        state.getClusterVersion() >= ClusterVersion.RELEASE_1_3 ? state.getRecordedTimeMs() : 0;
     for (LogRecord log : logs) {
       TopicDescriptor topic = state.getTopicOfLog(log).value();
       // Only the archive can show that all disks are old. A read-only one may be another cluster's,
@@ -269,7 +271,7 @@ public final class StaleStateGuard {
                   && !topic.archive().readOnly()
                   && !topic.name().equals(TopicNames.CHECKPOINTS)
                   && signs.haveAllSourcesRestarted(log)
-              ? ArchiveRecovery.orderSearch(topic, log, next.baseEpoch() + 1)
+              ? ArchiveRecovery.orderSearch(topic, log, next.baseEpoch() + 1, stopTimeMs)
               : log;
       if (!nextLog.equals(state.getLog(log.chain().logId()))) {
         changes.add(new Change.PutLog(nextLog, null));

@@ -62,6 +62,25 @@ class ArchiveAdoptionScenarioTest extends ArchivedScenario {
     assertResumption();
   }
 
+  /** The start after the snapshots continues the archive in a history that they do not know. */
+  @RepeatedTest(SEED_COUNT)
+  void noticesSnapshotsOfAStoppedClusterAtAColdStart() {
+    archiveEntries(10);
+    List<MemoryDirectory> backups = copyDisks();
+    int commandCount = cluster.getConsensus().getCommandCount();
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(client::closeConnection);
+    // The clocks of restarted processes differ by up to 4 s.
+    runFor(5_000);
+    cluster.getConsensus().rollBackLog(commandCount);
+    assertRecovery();
+    archiveEntries(10);
+
+    startFromSnapshots(backups, commandCount);
+
+    assertResumption();
+  }
+
   @RepeatedTest(SEED_COUNT)
   void resumesAfterAPowerLossWhileTheStoreIsDown() {
     archiveEntries(10);
