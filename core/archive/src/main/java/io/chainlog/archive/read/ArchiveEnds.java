@@ -55,14 +55,16 @@ public final class ArchiveEnds {
    * of the earlier choice, which that of a copy of the cluster has not. A choice that adds nothing
    * to the replica excludes none, because a later history can start after its end.
    *
-   * @param historyId unless it is 0, the only history to consider from before the search's stop time
+   * @param historyId unless it is 0, the only history to consider from before the search's stop
+   *     time
    */
   public static ArchiveEnd findContinuation(
       ObjectStore store, LogLocation location, long historyId, EndQuery query) {
     ArchivedLog selected = null;
     ArchiveEnd end = null;
     var failures = new TreeMap<Long, ArchiveIntegrityException>();
-    for (ArchivedLog log : listHistories(store, location, historyId, query.search().stopTimeMs(), failures)) {
+    for (ArchivedLog log :
+        listHistories(store, location, historyId, query.search().stopTimeMs(), failures)) {
       try {
         if (agreesWithReplica(log, query)
             && (end == null
