@@ -332,6 +332,53 @@ class BackupOffsetsTest {
     cluster.assertRefusal(cluster.sendAdmin(request), "has had [later]");
   }
 
+  @Test
+  void restoresATopicThatWasCreatedAgainAfterTheBackup() {
+    createLaterTopic();
+    TopicDescriptor earlier = cluster.listTopics().getLast();
+    AdminRequest earlierRestore = createRestore(earlier);
+    var recreated =
+        new TopicDescriptor(LATER_TOPIC, 77, List.of(earlier.logIds().getLast() + 1), 3, 2, 0, 0);
+    restoreBackup(createBackup(), true);
+    long deletedEndOffset = cluster.listTopics().getLast().reservation().endOffset();
+    cluster.assertRefusal(cluster.sendAdmin(createRestore(recreated)), "has had [later]");
+
+    cluster.addNode();
+    cluster.runFor(2000);
+    ModelNode node = cluster.nodes.getLast();
+    node.killProcess();
+    cluster.sendAdmin(new AdminRequest.DeleteTopic(LATER_TOPIC, false));
+    cluster.runFor(1000);
+    cluster.assertRefusal(cluster.sendAdmin(createRestore(recreated)), "may still serve it");
+    node.startProcess();
+    cluster.runFor(5000);
+
+    cluster.assertRefusal(cluster.sendAdmin(earlierRestore), "has had [later]");
+    assertThat(cluster.sendAdmin(createRestore(recreated)))
+        .isInstanceOf(AdminResponse.Result.class);
+    TopicDescriptor restored = cluster.listTopics().getLast();
+    assertThat(restored.topicId()).isEqualTo(recreated.topicId());
+    assertThat(restored.reservation().endOffset()).isGreaterThanOrEqualTo(deletedEndOffset);
+  }
+
+  /** No disk of the backup has the archive's URL, and the controllers cannot read a store. */
+  @Test
+  @ExpectedFailure(bug = "archive-newer-than-backup", message = "recovery from the later archive")
+  void recoversEntriesFromAnArchiveThatWasSetAfterTheBackup() {
+    List<NodeBackup> backup = createBackup();
+    assertThat(
+            cluster.sendAdmin(new AdminRequest.SetArchive("events", "s3://bucket/p", false, false)))
+        .isInstanceOf(AdminResponse.Result.class);
+    var end = new ArchiveEnd(7, new LogPosition(1, cluster.endOffset + 50), 0, List.of());
+    cluster.nodes.forEach(node -> node.archiveEnd = end);
+
+    restoreBackup(backup, true);
+
+    assertThat(cluster.getChanges())
+        .as("recovery from the later archive")
+        .anyMatch(change -> change.reason().contains("the archive"));
+  }
+
   private static AdminRequest createRestore(TopicDescriptor topic) {
     var log = new RestoredTopic.RestoredLog(0, 0, 0, LogPosition.ZERO, 0);
     return new AdminRequest.RestoreArchive(

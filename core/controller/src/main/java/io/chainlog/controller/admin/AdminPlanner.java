@@ -107,8 +107,11 @@ public final class AdminPlanner {
       case AdminRequest.SetArchive set ->
           new ArchiveOperations(state, random, clusterTimeMs)
               .setArchive(set, getTopic(set.topic()), viewLogs(set.topic()));
-      case AdminRequest.RestoreArchive restore ->
-          new ArchiveRestore(state, placement, clusterTimeMs).planRestore(restore);
+      case AdminRequest.RestoreArchive restore -> {
+        var propagation = new TablePropagation(state, observer, nowMs);
+        restore.topics().forEach(topic -> propagation.checkNameReleased(topic.topic().name()));
+        yield new ArchiveRestore(state, placement, clusterTimeMs).planRestore(restore);
+      }
       case AdminRequest.ResumeArchive resume ->
           new ArchiveOperations(state, random, clusterTimeMs).resumeArchives(resume.preview());
       case AdminRequest.ExpireArchive expire ->

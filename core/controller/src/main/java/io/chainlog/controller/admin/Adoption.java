@@ -181,9 +181,6 @@ public final class Adoption {
     if (!state.getGateways().isEmpty()) {
       changes.add(new Change.PutGateways(state.getGateways()));
     }
-    if (!state.getGateways().isEmpty()) {
-      changes.add(new Change.PutGateways(state.getGateways()));
-    }
     effects.addAll(merge.getEffects());
     merge.getDeletedTopics().forEach(topic -> changes.add(new Change.DeleteTopic(topic)));
     state.getTopics().stream()

@@ -1,5 +1,7 @@
 package io.chainlog.controller.admin;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.ArchiveSettings;
 import io.chainlog.cluster.ClusterVersion;
@@ -53,7 +55,9 @@ final class ArchiveRestore {
     AdminException.checkRange("highest_log_id", request.highestLogId(), 0, Integer.MAX_VALUE / 2);
     RestoreRecord previous = state.getSettings().restore();
     long knownOffset =
-        topics.stream().mapToLong(ArchiveRestore::findKnownOffset).reduce(0, Math::max);
+        topics.stream()
+            .mapToLong(ArchiveRestore::findKnownOffset)
+            .reduce(findDeletedEndOffset(topics), Math::max);
     long resumeOffset =
         RestoreOffsets.computeResumeOffset(knownOffset, previous.minFirstOffset(), clusterTimeMs);
     long knownEpoch =
@@ -95,7 +99,7 @@ final class ArchiveRestore {
     return AdminOutcome.createResult(request.preview(), changes, effects);
   }
 
-  /** A cluster that was itself restored may lack a topic whose name and log ids it never used. */
+  /** A cluster that was itself restored may lack a topic that is newer than its backup. */
   private void checkUnusedTopics(List<RestoredTopic> topics) {
     boolean isRestored = state.getSettings().restore().minFirstOffset() > 0;
     List<String> names =
@@ -103,13 +107,7 @@ final class ArchiveRestore {
             .filter(
                 used ->
                     !isRestored
-                        || topics.stream()
-                            .map(RestoredTopic::topic)
-                            .anyMatch(
-                                topic ->
-                                    topic.name().equals(used.name())
-                                        || !Collections.disjoint(
-                                            Set.copyOf(topic.logIds()), used.logIds())))
+                        || topics.stream().anyMatch(topic -> hasConflict(topic.topic(), used)))
             .map(TopicDescriptor::name)
             .distinct()
             .limit(10)
@@ -122,6 +120,25 @@ final class ArchiveRestore {
                   ? ", or select other topics with --topic and --without-checkpoints"
                   : ""));
     }
+  }
+
+  /** As in a creation, a topic may follow a deleted one of its name, which has lower log ids. */
+  private boolean hasConflict(TopicDescriptor topic, TopicDescriptor used) {
+    int usedLogId = used.logIds().getLast();
+    return !Collections.disjoint(Set.copyOf(topic.logIds()), used.logIds())
+        || (topic.name().equals(used.name())
+            && (!state.isLogDeleted(usedLogId)
+                || topic.logIds().stream().anyMatch(logId -> logId < usedLogId)));
+  }
+
+  /** Readers can have offsets of a deleted topic of the same name. */
+  private long findDeletedEndOffset(List<RestoredTopic> topics) {
+    Set<String> names = topics.stream().map(topic -> topic.topic().name()).collect(toSet());
+    return state.createCatalog().deletedTopics().stream()
+        .filter(deleted -> names.contains(deleted.name()))
+        .map(TopicDescriptor::reservation)
+        .mapToLong(reservation -> reservation == null ? 0 : reservation.endOffset())
+        .reduce(0, Math::max);
   }
 
   private void checkTopics(List<RestoredTopic> topics) {

@@ -62,7 +62,7 @@ final class OmittedTopics {
     String name = adopted.name();
     if (archived.logIds().getFirst() > adopted.logIds().getFirst()) {
       return Optional.of(
-          "Topic %s was deleted and created again after the backup, and this cluster has the deleted one. For the newer one, delete it, and run: chainlog archive restore %s --topic %s --topic-id %d --without-checkpoints; then: chainlog archive resume"
+          "Topic %s was deleted and created again after the backup, and this cluster has the deleted one. For the newer one, remove its archive, delete it, and run: chainlog archive restore %s --topic %s --topic-id %d --without-checkpoints; then: chainlog archive resume"
               .formatted(name, url, name, archived.topicId()));
     }
     if (archived.topicId() == adopted.topicId()
