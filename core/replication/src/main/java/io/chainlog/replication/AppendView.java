@@ -202,13 +202,16 @@ public final class AppendView {
     return index;
   }
 
-  /** Returns whether {@code log} knows without a lookup that the previous request is committed. */
-  public boolean isPredecessorCommittedIn(RequestIndex log) {
-    return log.isLatestRequest(
-        buffer,
-        entryIndex + EntryFormat.HEADER_BYTES,
-        EntryFormat.getClientIdLength(buffer, entryIndex),
-        previousRequestId);
+  /**
+   * Returns whether {@code log} knows without a lookup that the previous request is committed at
+   * {@code minOffset} or later.
+   */
+  public boolean isPredecessorCommittedIn(RequestIndex log, long minOffset) {
+    int idIndex = entryIndex + EntryFormat.HEADER_BYTES;
+    int idLength = EntryFormat.getClientIdLength(buffer, entryIndex);
+    return log.isLatestRequest(buffer, idIndex, idLength, previousRequestId)
+        && (minOffset == 0
+            || log.hasRecentHint(buffer, idIndex, idLength, previousRequestId, minOffset));
   }
 
   /** Returns the size of the entry, or of all entries of a group. */

@@ -56,6 +56,12 @@ public final class LogBounds {
     return Math.max(offset, getFirstOffset());
   }
 
+  /** Returns the offset below which any replica may have trimmed, whether or not this one has. */
+  public long getTrimOffset() {
+    ChainConfiguration chain = table.findChain(log.getLogId());
+    return chain == null ? 0 : chain.trimOffset();
+  }
+
   /**
    * Returns whether clients get {@code offset} from the archive, because this replica has trimmed
    * it.

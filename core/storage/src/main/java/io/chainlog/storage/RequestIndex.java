@@ -54,6 +54,10 @@ public interface RequestIndex {
   /** Returns whether memory proves that {@code requestId} committed as the last of a series. */
   boolean isLatestRequest(byte[] buffer, int clientIdIndex, int clientIdLength, long requestId);
 
+  /** Returns whether memory has a hint of {@code requestId} at {@code minOffset} or later. */
+  boolean hasRecentHint(
+      byte[] buffer, int clientIdIndex, int clientIdLength, long requestId, long minOffset);
+
   /** Returns whether memory proves that the client has committed no id above {@code requestId}. */
   boolean hasNoRequestAbove(byte[] clientId, long requestId);
 

@@ -139,6 +139,7 @@ final class AppendStream extends PendingOperation {
     }
     if (oldest != null && !isSuspended) {
       followRoute(nowNanos);
+      resolveSuccessorOfExpiredId();
       sendAppends(nowNanos);
     }
     if (oldest == null || isSuspended) {
@@ -365,9 +366,7 @@ final class AppendStream extends PendingOperation {
 
   private void endRefusedAppends() {
     requestIds.resolveCollisions(oldest);
-    while (oldest != null && oldest.isAbandoned && oldest.isStoredAndTrimmed()) {
-      removeAppend(oldest);
-    }
+    removeExpiredAppends();
     removeAbandonedAppends(findFirstAppend(PendingAppend::isEntryRefused));
     PendingAppend refused = findFirstAppend(append -> append.finalRefusal != null);
     if (refused == null) {
@@ -378,10 +377,66 @@ final class AppendStream extends PendingOperation {
       suspendStream(cause);
       return;
     }
-    if (refused.isStoredAndTrimmed() && refused.equals(findOldestAwaitedAppend())) {
-      abandonUnresolvedAppends(refused.next);
+    if (refused.mayBeStoredAndTrimmed() && refused.equals(findOldestAwaitedAppend())) {
+      abandonUnresolvedAppends(refused);
     }
     failSuffix(refused, cause);
+    removeExpiredAppends();
+  }
+
+  private void removeExpiredAppends() {
+    for (PendingAppend append = oldest; append != null && append.isAbandoned; ) {
+      PendingAppend next = append.next;
+      if (append.mayBeStoredAndTrimmed()) {
+        removeExpiredAppend(append);
+      }
+      append = next;
+    }
+  }
+
+  private void removeExpiredAppend(PendingAppend append) {
+    if (append.next != null
+        && append.next.isAbandoned
+        && (!append.isAutomatic || append.followsExpiredId)) {
+      append.next.followsExpiredId = true;
+    }
+    removeAppend(append);
+  }
+
+  /**
+   * No head admits an attempt that names a trimmed append. So an oldest append that follows one is
+   * either in the log, and its successors must be completed, or none of them can commit.
+   */
+  private void resolveSuccessorOfExpiredId() {
+    PendingAppend append = oldest;
+    if (append == null || !append.followsExpiredId) {
+      return;
+    }
+    if (append.lookup == null) {
+      append.lookup =
+          new RequestLookup(
+              queryHead(
+                  (id, logId, clientId) ->
+                      new Request.FindRequest(id, logId, clientId, append.getRequestId())),
+              this::runLater);
+    } else if (append.lookup.isDone()) {
+      applyLookup(append, append.lookup);
+      append.lookup = null;
+      runLater();
+    }
+  }
+
+  private void applyLookup(PendingAppend append, RequestLookup lookup) {
+    ChainlogException failure = lookup.getFailure();
+    if (lookup.isFound()) {
+      append.followsExpiredId = false;
+    } else if (failure == null) {
+      removeAbandonedAppends(append);
+    } else if (PendingAppend.isClientRejected(failure)) {
+      suspendStream(failure);
+    } else if (!failure.getErrorCode().isRetryable()) {
+      removeExpiredAppend(append);
+    }
   }
 
   /** A rejection of the client decides no request id: a gateway may hold an accepted attempt. */
@@ -430,7 +485,7 @@ final class AppendStream extends PendingOperation {
     }
     while (sendCursor != null && window.hasSpace(sendCursor.entry.length)) {
       PendingAppend append = sendCursor;
-      if (!requestIds.ensureRequestId(append)) {
+      if (append.followsExpiredId || !requestIds.ensureRequestId(append)) {
         return;
       }
       sendAppend(head, append, nowNanos);
@@ -504,7 +559,7 @@ final class AppendStream extends PendingOperation {
     for (PendingAppend append = first;
         append != null
             && log.isGatewayRoute()
-            && !append.isEntryRefused()
+            && (!append.isEntryRefused() || append.mayBeStoredAndTrimmed())
             && (append.correlationId != 0 || append.hasUnresolvedAttempt || append.offset >= 0);
         append = append.next) {
       append.isAbandoned = true;

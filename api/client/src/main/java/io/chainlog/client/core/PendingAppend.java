@@ -43,6 +43,12 @@ final class PendingAppend implements ResponseHandler {
   /** Its result was reported as unknown, and the stream still completes it. */
   boolean isAbandoned;
 
+  /** Its predecessor's explicit id has expired, so it is sent only if the log has its own id. */
+  boolean followsExpiredId;
+
+  /** The query that decides that. */
+  @Nullable RequestLookup lookup;
+
   /** The refusal that no retry can change. It is reported once the stream has drained. */
   @Nullable ChainlogException finalRefusal;
 
@@ -64,18 +70,20 @@ final class PendingAppend implements ResponseHandler {
 
   /** Returns whether the final refusal holds for every attempt, whichever credential sent it. */
   boolean isEntryRefused() {
-    return finalRefusal != null
-        && finalRefusal.getErrorCode() != ErrorCode.UNAUTHENTICATED
-        && finalRefusal.getErrorCode() != ErrorCode.PERMISSION_DENIED;
+    return finalRefusal != null && !isClientRejected(finalRefusal);
+  }
+
+  static boolean isClientRejected(ChainlogException failure) {
+    return failure.getErrorCode() == ErrorCode.UNAUTHENTICATED
+        || failure.getErrorCode() == ErrorCode.PERMISSION_DENIED;
   }
 
   /**
-   * An unresolved attempt has stored it, so it holds back no successor of that attempt. An explicit
-   * id may instead be that of another entry, which no successor may pass.
+   * An unresolved attempt has stored it, and then perhaps its successors. An explicit id may
+   * instead be that of another entry, which no successor may pass.
    */
-  boolean isStoredAndTrimmed() {
-    return isAutomatic
-        && hasUnresolvedAttempt
+  boolean mayBeStoredAndTrimmed() {
+    return hasUnresolvedAttempt
         && finalRefusal != null
         && finalRefusal.getErrorCode() == ErrorCode.REQUEST_EXPIRED;
   }

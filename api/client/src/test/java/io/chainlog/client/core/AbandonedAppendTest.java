@@ -14,7 +14,6 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
-import io.chainlog.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An append that a gateway may still hold keeps its id, and precedes all later appends. */
 class AbandonedAppendTest {
@@ -86,29 +86,58 @@ class AbandonedAppendTest {
 
   @Test
   void completesTheSuccessorOfAnEntryThatWasStoredAndTrimmed() {
-    checkSuccessorOfTrimmedEntry(Request.NO_REQUEST_ID, Request.NO_REQUEST_ID);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "successor-of-trimmed-unknown-append", message = "request ids")
-  void completesTheSuccessorOfATrimmedEntryWithAnExplicitId() {
-    checkSuccessorOfTrimmedEntry(2, 3);
-  }
-
-  private void checkSuccessorOfTrimmedEntry(long... requestIds) {
-    long successorId = network.awaitResult(submitUnresolvedAppends(requestIds)).requestId();
-    cluster.script =
-        request ->
-            request instanceof Request.Append append
-                    && EntryFormat.getRequestId(append.entry(), 0) == successorId - 1
-                ? refuseRequest(request, ErrorCode.REQUEST_EXPIRED)
-                : null;
+    long successorId =
+        network
+            .awaitResult(submitUnresolvedAppends(Request.NO_REQUEST_ID, Request.NO_REQUEST_ID))
+            .requestId();
+    expireRequestIds(successorId - 1);
 
     network.awaitResult(appendText(client, successorId + 1, "later")).getOffsetOrThrow();
 
-    assertThat(listRequestIds())
-        .as("request ids")
-        .containsExactly(1L, successorId, successorId + 1);
+    assertThat(listRequestIds()).containsExactly(1L, successorId, successorId + 1);
+  }
+
+  /** Id 2 may be that of another entry, and no head admits a delayed attempt that names it. */
+  @Test
+  void sendsNoAbsentSuccessorOfAnExpiredExplicitId() {
+    network.awaitResult(submitUnresolvedAppends(2, 3, 4));
+    expireRequestIds(2L);
+
+    network.awaitResult(appendText(client, 5, "later")).getOffsetOrThrow();
+
+    assertThat(listRequestIds()).containsExactly(1L, 5L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesTheSuccessorsOfAStoredAppendBehindExpiredExplicitIds(boolean timesOutFirst) {
+    CompletableFuture<AppendResult> unknown = submitUnresolvedAppends(2, 3, 4, 5);
+    if (timesOutFirst) {
+      network.awaitResult(unknown);
+    }
+    network
+        .getLog()
+        .addEntry(EntryFormat.encodeEntry("truck".getBytes(UTF_8), 4, "event".getBytes(UTF_8)));
+    cluster.startEpoch(cluster.getMembers(), /* keepsUncommitted= */ true);
+    expireRequestIds(2L, 3L);
+    assertThat(network.awaitResult(unknown).status()).isEqualTo(Status.UNKNOWN);
+
+    network.awaitResult(appendText(client, 6, "later")).getOffsetOrThrow();
+
+    assertThat(listRequestIds()).containsExactly(1L, 4L, 5L, 6L);
+  }
+
+  private void expireRequestIds(Long... requestIds) {
+    cluster.script =
+        request -> {
+          long requestId =
+              request instanceof Request.Append append
+                  ? EntryFormat.getRequestId(append.entry(), 0)
+                  : request instanceof Request.FindRequest query ? query.requestId() : -1;
+          return List.of(requestIds).contains(requestId)
+              ? refuseRequest(request, ErrorCode.REQUEST_EXPIRED)
+              : null;
+        };
   }
 
   /** Returns the result of the last append. */

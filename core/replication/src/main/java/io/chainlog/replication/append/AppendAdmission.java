@@ -141,11 +141,12 @@ final class AppendAdmission {
     long previousId = append.getPreviousRequestId();
     if (previousId != Request.NO_REQUEST_ID
         && uncommitted.findOffset(append, previousId) == UncommittedEntries.NOT_FOUND
-        && !append.isPredecessorCommittedIn(log)) {
-      // The retry of an expired id was refused, and may have followed a dropped append.
+        && !append.isPredecessorCommittedIn(log, getMinPredecessorOffset(append))) {
       if (predecessorLookup instanceof AppendLookup.Absent
           || predecessorLookup instanceof AppendLookup.Undecidable
-          || (predecessorLookup instanceof AppendLookup.Expired && !append.isGroup())) {
+          || (predecessorLookup instanceof AppendLookup.Expired && !append.isGroup())
+          || (predecessorLookup instanceof AppendLookup.Found predecessor
+              && predecessor.offset() < getMinPredecessorOffset(append))) {
         return refuseAppend(
             connection,
             append,
@@ -160,6 +161,14 @@ final class AppendAdmission {
       return admitConditionalGroup(connection, append, highestId);
     }
     return sequenceAppend(connection, append);
+  }
+
+  /**
+   * A client gives up the successors of an append whose retry gets {@code REQUEST_EXPIRED}, so no
+   * head may admit their delayed attempts, even if its own replica still has that append.
+   */
+  private long getMinPredecessorOffset(AppendView append) {
+    return append.isGroup() ? 0 : bounds.getTrimOffset();
   }
 
   /** Quotas come last, so that retries and refused appends cost nothing. */

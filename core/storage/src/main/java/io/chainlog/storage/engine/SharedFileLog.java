@@ -13,9 +13,12 @@ import io.chainlog.protocol.RecordBatch;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.LookupResult;
 import io.chainlog.storage.dedup.ClientQuery;
+import io.chainlog.storage.dedup.HintIndex;
 import io.chainlog.storage.engine.CheckpointRequests.Priority;
 import io.chainlog.storage.format.RecordType;
 import io.chainlog.storage.index.DataFile;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -335,6 +338,17 @@ final class SharedFileLog implements LogStore {
         .storeState()
         .clients
         .isLatestId(state.clients, buffer, clientIdIndex, clientIdLength, requestId);
+  }
+
+  @Override
+  public boolean hasRecentHint(
+      byte[] buffer, int clientIdIndex, int clientIdLength, long requestId, long minOffset) {
+    StoreState storeState = services.storeState();
+    long clientHash = storeState.clients.hashClientId(buffer, clientIdIndex, clientIdLength);
+    var offsets = new ArrayList<Long>(1);
+    storeState.hints.findRecentOffsets(
+        HintIndex.computeKey(getLogId(), clientHash, requestId), offsets);
+    return !offsets.isEmpty() && Collections.max(offsets) >= minOffset;
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.chainlog.protocol.Response;
 import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
+import io.chainlog.simulator.invariant.CommittedEntry;
 import io.chainlog.simulator.invariant.RequestKey;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.ClientMachine;
@@ -19,7 +20,9 @@ import io.chainlog.simulator.workload.WireClient;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -235,6 +238,70 @@ class GatewayOrderScenarioTest extends GatewayScenario {
     runFor(1_000);
 
     assertThat(log.findEntry(delayedKey).offset()).isLessThan(log.getCommitOffset() - 1);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void refusesADelayedSuccessorOfATrimmedAppend() {
+    assertThat(delayAppendBehindTrimmedOne(1)).isNull();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void completesADelayedAppendWhosePredecessorIsNotTrimmed() {
+    assertThat(delayAppendBehindTrimmedOne(2).offset()).isEqualTo(log.getCommitOffset() - 2);
+  }
+
+  /**
+   * A gateway stores {@code storedCount} appends without an answer. It gets the next one only after
+   * the first was trimmed and a later one was acknowledged. Returns the delayed entry, or null.
+   */
+  private CommittedEntry delayAppendBehindTrimmedOne(int storedCount) {
+    startChain(3);
+    startGateways(2);
+    var machine = new ClientMachine(cluster, "device-machine", Duration.ofMillis(300));
+    var nextId = new AtomicLong(100);
+    var device = new Device(cluster, machine, "device", 0, _ -> nextId.getAndDecrement());
+    appendUntilAcknowledged(device);
+    runFor(6_000);
+    // The trimmed append has the highest id, which the head knows without a lookup.
+    nextId.set(200);
+    var trimmedKey = new RequestKey("device", 200);
+    var delayedKey = new RequestKey("device", 200 - storedCount);
+    var firstAttempts = new HashMap<Long, Object>();
+    Network.Rule resends =
+        network.dropMessages(
+            (from, _, message) ->
+                from.equals(machine.getName())
+                    && message instanceof Request.Append append
+                    && !firstAttempts
+                        .computeIfAbsent(EntryFormat.getRequestId(append.entry(), 0), _ -> append)
+                        .equals(append));
+    Network.Rule delay =
+        network.blockMessages(
+            (from, _, message) ->
+                from.equals(machine.getName())
+                    && message instanceof Request.Append append
+                    && EntryFormat.getRequestId(append.entry(), 0) == delayedKey.requestId()
+                    && firstAttempts
+                        .computeIfAbsent(delayedKey.requestId(), _ -> append)
+                        .equals(append));
+    Network.Rule silence = network.blockMessages((_, to, _) -> to.equals(machine.getName()));
+    for (int index = 0; index <= storedCount; index++) {
+      device.submitAppend();
+      runFor(10);
+    }
+    waitUntil("the appends have timed out", () -> device.getPendingCount() == 0);
+    runFor(500); // The controller refuses a trim past the commit offset of the last poll.
+    long trimOffset = log.findEntry(trimmedKey).offset() + 1;
+    operator.sendRequest(new AdminRequest.TrimLog(Operator.TOPIC, 0, trimOffset, false));
+    waitUntil("the head has trimmed", () -> getReplica(nodeA).getStartOffset() == trimOffset);
+    machine.resetAllConnections();
+    network.removeRule(resends);
+    network.removeRule(silence);
+    runFor(5_000);
+    appendUntilAcknowledged(device);
+    network.removeRule(delay);
+    runFor(1_000);
+    return log.findEntry(delayedKey);
   }
 
   /** Returns the number of appends that it has submitted. */
