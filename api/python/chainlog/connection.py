@@ -14,7 +14,7 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 from .cluster import Cluster
-from .dialer import connect_to_any
+from .dialer import ATTEMPT_DELAY_S, connect_to_any
 
 CONNECT_TIMEOUT_S = 5
 MAX_BACKOFF_S = 5
@@ -33,6 +33,10 @@ class Connection:
         self._url_index = random.randrange(len(cluster.urls))
         self._http: HTTPConnection | None = None
         self._failure_count = 0
+        self._has_connected = False
+        # A frozen server still accepts connections, so each failure after a connection puts its URL
+        # further behind in the race for the next one.
+        self._delays_s = [0.0] * len(cluster.urls)
         # The URLs that the last request passed, because they did not accept a connection in time.
         self.skipped_url_count = 0
 
@@ -54,7 +58,9 @@ class Connection:
             (url.hostname or "", url.port or (HTTPS_PORT if url.scheme == "https" else HTTP_PORT))
             for url in self._cluster.urls
         ]
-        index, sock = connect_to_any(addresses, self._url_index, CONNECT_TIMEOUT_S)
+        self._has_connected = False
+        index, sock = connect_to_any(addresses, self._url_index, CONNECT_TIMEOUT_S, self._delays_s)
+        self._has_connected = True
         self.skipped_url_count = (index - self._url_index) % len(addresses)
         self._url_index = index
         url = self._cluster.urls[self._url_index]
@@ -77,11 +83,15 @@ class Connection:
 
     def record_success(self) -> None:
         self._failure_count = 0
+        self._delays_s = [0.0] * len(self._delays_s)
 
     def record_failure(self, error: Exception) -> float:
         """Selects the next server, and returns the seconds to wait before the next request."""
         logger.warning("url=%s failed: %r", self._cluster.urls[self._url_index].geturl(), error)
         self.close()
+        if self._has_connected:
+            delay_s = max(self._delays_s[self._url_index], ATTEMPT_DELAY_S)
+            self._delays_s[self._url_index] = min(5 * delay_s, CONNECT_TIMEOUT_S)
         self._url_index = (self._url_index + 1) % len(self._cluster.urls)
         self._failure_count = min(self._failure_count + 1, 10)
         return random.uniform(0, min(MAX_BACKOFF_S, 0.01 * 2**self._failure_count))
