@@ -4,12 +4,18 @@ SQLite finds a journal by its name alone. The byte indexes are those of sqlite.o
 """
 
 import os
+import re
 import sqlite3
+import sys
+from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from .connection import logger
+from .pages import read_integer
+from .repair import install_replacement, write_replacement
+from .schema import EventRow, Owner
 
 # Each transaction first increments PRAGMA user_version, and each open sets it at random.
 VERSION_MODULUS = 2**31
@@ -22,6 +28,9 @@ WAL_FORMAT = b"\x02"
 WAL_HEADER_BYTES = 32
 FRAME_HEADER_BYTES = 24
 
+WITHOUT_WAL = "immutable=1"
+WITH_WAL = f"mode=ro&vfs={'win32' if sys.platform == 'win32' else 'unix'}-none"
+
 
 class DatabaseSummary(NamedTuple):
     page_count: int
@@ -32,7 +41,9 @@ def rename_foreign_journals(path: str) -> None:
     """The caller holds the outbox's lock, and has no connection to path."""
     for suffix, is_foreign in (("-journal", is_journal_foreign), ("-wal", is_wal_foreign)):
         if os.path.exists(path) and os.path.exists(path + suffix) and is_foreign(path):
-            logger.warning("%s%s belongs to another file, and is renamed to .stale", path, suffix)
+            logger.warning(
+                "%s%s does not belong to the present file, and is renamed to .stale", path, suffix
+            )
             os.replace(path + suffix, f"{path}{suffix}.stale")
 
 
@@ -56,14 +67,12 @@ def is_journal_foreign(path: str) -> bool:
 
 def is_wal_foreign(path: str) -> bool:
     """Only release 1.2.0 wrote a WAL. It has no version, so it must contradict an intact file."""
-    database = read_prefix(path, 2 * MAX_PAGE_BYTES)
-    if database[WRITE_FORMAT_INDEX : WRITE_FORMAT_INDEX + 1] != WAL_FORMAT:
+    if not is_wal_format(path):
         return True
-    if (before := read_summary(path, "immutable=1")) is None:
+    check_unlocked(path)
+    if (before := read_summary(path, WITHOUT_WAL)) is None:
         return False
-    after = read_summary(path, "mode=ro")
-    with suppress(OSError):
-        os.remove(path + "-shm")
+    after = read_summary(path, WITH_WAL)
     if (
         after is None
         or after.page_count < before.page_count
@@ -74,13 +83,73 @@ def is_wal_foreign(path: str) -> bool:
     wal = Path(path + "-wal").read_bytes()
     page_bytes = read_integer(wal, 8)
     first_page_count = read_integer(wal, WAL_HEADER_BYTES + FRAME_HEADER_BYTES + page_bytes + 4)
-    return first_page_count == 2 and database[page_bytes : 2 * page_bytes] not in wal
+    if first_page_count == 2 and read_prefix(path, 2 * page_bytes)[page_bytes:] not in wal:
+        return True
+    return merge_unexplained_events(path, wal, after.last_request_id)
 
 
-def read_summary(path: str, uri_parameter: str) -> DatabaseSummary | None:
+def merge_unexplained_events(path: str, wal: bytes, last_request_id: int) -> bool:
+    """Returns whether the WAL must be removed, because it drops events that it never had.
+
+    Either they were sent, or the WAL is another file's. So a new file gets the events of both.
+    """
+    mentioned_ids = {int(digits) for digits in re.findall(rb'{"request_id":(\d{1,18}),', wal)}
+    with open_view(path, WITHOUT_WAL) as before, open_view(path, WITH_WAL) as after:
+        file_ids = before.execute("SELECT request_id FROM events")
+        known_id = max((each for (each,) in file_ids if each in mentioned_ids), default=-1)
+
+        def list_dropped_rows() -> Iterator[EventRow]:
+            for row in before.execute("SELECT * FROM events WHERE request_id > ?", (known_id,)):
+                query = "SELECT 1 FROM events WHERE request_id = ?"
+                if not after.execute(query, row[:1]).fetchone():
+                    yield EventRow(*row).mark_recovered()
+
+        def list_rows() -> Iterator[EventRow]:
+            yield from list_dropped_rows()
+            yield from after.execute("SELECT * FROM events")
+
+        if not any(list_dropped_rows()):
+            return False
+        owner = Owner(*before.execute("SELECT topic, client_id FROM outbox").fetchone())
+        if owner != after.execute("SELECT topic, client_id FROM outbox").fetchone():
+            return True
+        write_replacement(path, owner, last_request_id, list_rows())
+    install_replacement(path)
+    return True
+
+
+def check_unlocked(path: str) -> None:
+    """A process of 1.2.0 holds only the lock of SQLite, which the views ignore."""
+    with closing(
+        sqlite3.connect(f"{Path(path).as_uri()}?mode=ro", uri=True, timeout=0)
+    ) as database:
+        try:
+            database.execute("PRAGMA user_version")
+        except sqlite3.DatabaseError as error:
+            if is_locked(error):
+                raise
+    with suppress(OSError):
+        os.remove(path + "-shm")
+
+
+def is_locked(error: sqlite3.Error) -> bool:
+    return "database is locked" in str(error)
+
+
+def is_wal_format(path: str) -> bool:
+    return read_prefix(path, 100)[WRITE_FORMAT_INDEX : WRITE_FORMAT_INDEX + 1] == WAL_FORMAT
+
+
+def open_view(path: str, uri_parameters: str) -> closing[sqlite3.Connection]:
+    database = sqlite3.connect(f"{Path(path).as_uri()}?{uri_parameters}", uri=True, timeout=0)
+    # The index of the WAL is then in memory, and needs no free space.
+    database.execute("PRAGMA locking_mode = EXCLUSIVE")
+    return closing(database)
+
+
+def read_summary(path: str, uri_parameters: str) -> DatabaseSummary | None:
     """Returns None if the database is corrupt or has no outbox."""
-    uri = f"{Path(path).as_uri()}?{uri_parameter}"
-    with closing(sqlite3.connect(uri, uri=True, timeout=0)) as database:
+    with open_view(path, uri_parameters) as database:
         try:
             if database.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
                 return None
@@ -98,7 +167,3 @@ def read_summary(path: str, uri_parameter: str) -> DatabaseSummary | None:
 def read_prefix(path: str, byte_count: int) -> bytes:
     with open(path, "rb") as file:
         return file.read(byte_count)
-
-
-def read_integer(content: bytes, byte_index: int) -> int:
-    return int.from_bytes(content[byte_index : byte_index + 4], "big")

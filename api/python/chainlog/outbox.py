@@ -142,8 +142,8 @@ class Outbox:
                 self._changed.wait_for(self._store.has_pending_event)
         result = self._sender.send_batch(lines)
         with self._changed:
-            self._store.record_results(result.sent_ids, result.refusals)
-        for request_id, refusal in result.refusals.items():
+            refusals = self._store.record_results(result.sent_ids, result.refusals)
+        for request_id, refusal in refusals.items():
             logger.error("request_id=%d is undeliverable: %s", request_id, refusal)
         if result.error is not None:
             return result.retry_after_s + self._record_failure(result.error)

@@ -39,7 +39,7 @@ final class PythonClientIT {
       try {
         boolean hasExited = tests.waitFor(3 * Clusters.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         assertThat(Files.readString(outputFile))
-            .contains("test_keeps_every_field", "\nOK (expected failures=1)\n");
+            .contains("test_keeps_every_field", "\nOK\n");
         assertThat(hasExited).isTrue();
       } finally {
         tests.destroyForcibly();
