@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +94,27 @@ class ErasureTest {
 
     assertErased();
     assertThat(listFilesContaining(REMOVED_CLIENT_ID)).isEmpty();
+  }
+
+  @Test
+  void rewritesTheBatchesOfManyLogsInFewWrites() throws IOException {
+    fillStore(1 << 20);
+    List<LogStore> logs = IntStream.range(10, 1010).mapToObj(fixture.store::openLog).toList();
+    for (LogStore log : logs) {
+      fixture.appendUpTo(log, 1);
+      log.commitTo(1);
+    }
+    fixture.writeCount = 0;
+
+    fixture.store.deleteLog(REMOVED_LOG_ID);
+    fixture.runFor(DELETION_LIMIT_MS);
+
+    assertThat(fixture.writeCount).isLessThan(logs.size() / 5);
+    assertErased();
+    fixture.losePowerAndRestart();
+    for (LogStore log : logs) {
+      assertThat(fixture.readFrom(fixture.store.openLog(log.getLogId()), 0)).hasSize(1);
+    }
   }
 
   @ParameterizedTest

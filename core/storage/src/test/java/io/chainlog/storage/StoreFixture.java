@@ -39,6 +39,7 @@ final class StoreFixture implements StorageExecutor, NodeStore.Listener {
   StorageOptions options;
   NodeStore store;
   long readByteCount;
+  long writeCount;
   int maxReadTaskCount;
   long checkpointDurationMs;
   Runnable roundStartHandler = () -> {};
@@ -236,6 +237,8 @@ final class StoreFixture implements StorageExecutor, NodeStore.Listener {
                 if (method.getName().equals("readFile")) {
                   readByteCount += (int) result;
                   readInterceptor.accept((String) arguments[0], (byte[]) arguments[2]);
+                } else if (method.getName().equals("writeFile")) {
+                  writeCount++;
                 } else if (method.getName().equals("readRanges")) {
                   for (Object range : (List<?>) arguments[1]) {
                     readInterceptor.accept((String) arguments[0], ((FileRange) range).bytes);

@@ -11,13 +11,13 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -206,7 +206,7 @@ final class Compactor {
             hasMore ->
                 storeBatches(
                     dataFile,
-                    batchesByLog.entrySet().iterator(),
+                    batchesByLog,
                     () ->
                         finishStep(
                             startNanos,
@@ -244,23 +244,30 @@ final class Compactor {
     return true;
   }
 
+  /** Queues all logs at once, so that their batches share a few writes. */
   private void storeBatches(
-      DataFile source, Iterator<Map.Entry<Integer, List<RecordBatch>>> logs, Runnable callback) {
-    while (logs.hasNext()) {
-      Map.Entry<Integer, List<RecordBatch>> entry = logs.next();
-      SharedFileLog log = logsById.apply(entry.getKey());
-      if (log != null) {
-        for (RecordBatch batch : entry.getValue()) {
-          if (log.state.isLastTrimmedBatch(batch, source)) {
-            log.importTrimBoundary(TrimBoundary.createAfter(batch));
+      DataFile source, Map<Integer, List<RecordBatch>> batchesByLog, Runnable callback) {
+    var pendingCount = new AtomicInteger(1);
+    Runnable completion =
+        () -> {
+          if (pendingCount.decrementAndGet() == 0) {
+            callback.run();
           }
-        }
-        copyWriter.storeBatches(
-            log, entry.getValue(), source, () -> storeBatches(source, logs, callback));
-        return;
-      }
-    }
-    callback.run();
+        };
+    batchesByLog.forEach(
+        (logId, batches) -> {
+          SharedFileLog log = logsById.apply(logId);
+          if (log != null) {
+            for (RecordBatch batch : batches) {
+              if (log.state.isLastTrimmedBatch(batch, source)) {
+                log.importTrimBoundary(TrimBoundary.createAfter(batch));
+              }
+            }
+            pendingCount.incrementAndGet();
+            copyWriter.storeBatches(log, batches, source, completion);
+          }
+        });
+    completion.run();
   }
 
   /**
@@ -278,7 +285,7 @@ final class Compactor {
         }
       }
     }
-    storeBatches(dataFile, batchesByLog.entrySet().iterator(), () -> finishFile(dataFile));
+    storeBatches(dataFile, batchesByLog, () -> finishFile(dataFile));
   }
 
   private void finishFile(DataFile dataFile) {
