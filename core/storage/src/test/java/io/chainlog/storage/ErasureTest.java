@@ -96,6 +96,28 @@ class ErasureTest {
     assertThat(listFilesContaining(REMOVED_CLIENT_ID)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasesDeletedLogAfterFailedFileDeletions(boolean restarts) throws IOException {
+    fillStore(16 << 10);
+    fixture.failingMethodName = "deleteFile";
+    fixture.store.deleteLog(REMOVED_LOG_ID);
+    fixture.runFor(DELETION_LIMIT_MS);
+    // A later checkpoint must still list the files as obsolete.
+    fixture.store.deleteLog(fixture.store.openLog(3).getLogId());
+    fixture.runFor(DELETION_LIMIT_MS);
+    assertThat(listFilesContaining(REMOVED_CLIENT_ID + REMOVED_PAYLOAD)).isNotEmpty();
+
+    fixture.failingMethodName = "";
+    if (restarts) {
+      fixture.losePowerAndRestart();
+    }
+    fixture.runFor(DELETION_LIMIT_MS);
+
+    assertErased();
+    assertThat(listFilesContaining(REMOVED_CLIENT_ID)).isEmpty();
+  }
+
   @Test
   void rewritesTheBatchesOfManyLogsInFewWrites() throws IOException {
     fillStore(1 << 20);

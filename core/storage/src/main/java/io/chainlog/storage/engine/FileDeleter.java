@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,9 @@ final class FileDeleter {
 
   /** The inputs of a hint merge can have gigabytes, which must not delay the next checkpoint. */
   private static final long MAX_PROMPT_DELETION_BYTES = 64 << 20;
+
+  /** A failed deletion is repeated after this multiple of {@code checkpointDelayMs}. */
+  private static final int RETRY_DELAY_FACTOR = 10;
 
   private final StoreRuntime runtime;
   private final StorageDirectory directory;
@@ -64,29 +68,44 @@ final class FileDeleter {
             directory.deleteFile(file.name());
           }
         },
-        () -> {
+        failedFiles -> {
+          retryMetadataFiles(failedFiles);
           if (!largeFiles.isEmpty()) {
             runOnFiles(
                 TaskQueue.DELETION,
                 largeFiles,
                 file -> directory.deleteFile(file.name()),
-                () -> {});
+                this::retryMetadataFiles);
           }
         });
+  }
+
+  private void retryMetadataFiles(List<StoreFile> failedFiles) {
+    if (!failedFiles.isEmpty()) {
+      scheduleRetry(() -> deleteMetadataFiles(failedFiles));
+    }
+  }
+
+  private void scheduleRetry(Runnable retry) {
+    runtime.scheduler().schedule(RETRY_DELAY_FACTOR * runtime.getCheckpointDelayNanos(), retry);
   }
 
   /** Deletes, one at a time, data files that the durable checkpoint lists as obsolete. */
   void deleteDataFiles(List<DataFile> dataFiles) {
     Set<DataFile> suspectFiles = state.resolveSuspectFiles();
-    boolean wasIdle = queuedDataFiles.isEmpty();
     for (DataFile dataFile : dataFiles) {
       if (dataFile.liveBytes > 0 || suspectFiles.contains(dataFile)) {
         throw new InvariantViolationError(
             "cannot delete file=%s, which is suspect or has liveBytes=%d"
                 .formatted(dataFile.file.name(), dataFile.liveBytes));
       }
-      queuedDataFiles.add(dataFile.file);
     }
+    queueDataFiles(dataFiles.stream().map(dataFile -> dataFile.file).toList());
+  }
+
+  private void queueDataFiles(List<StoreFile> files) {
+    boolean wasIdle = queuedDataFiles.isEmpty();
+    queuedDataFiles.addAll(files);
     if (wasIdle) {
       deleteNextDataFile();
     }
@@ -119,8 +138,13 @@ final class FileDeleter {
             syncDirectory();
           }
         },
-        () -> {
-          state.obsoleteDataFiles.remove(file);
+        failedFiles -> {
+          if (failedFiles.isEmpty()) {
+            state.obsoleteDataFiles.remove(file);
+          } else {
+            // It stays obsolete, because recovery keeps a file that the checkpoint does not list.
+            scheduleRetry(() -> queueDataFiles(List.of(file)));
+          }
           long pauseNanos = PAUSE_FACTOR * (runtime.scheduler().getMonotonicNanos() - startNanos);
           runtime
               .scheduler()
@@ -144,7 +168,7 @@ final class FileDeleter {
             directory.resizeFile(dataFile.file.name(), dataFile.length);
           }
         },
-        () -> {});
+        _ -> {});
   }
 
   /** A failure is final, because Linux reports it once, and a checkpoint may depend on it. */
@@ -161,23 +185,26 @@ final class FileDeleter {
   }
 
   /**
-   * An {@link IOException} only wastes space, so it neither stops the store nor holds back the
-   * other files.
+   * An {@link IOException} loses nothing, so it neither stops the store nor holds back the other
+   * files. {@code callback} gets the files that had one.
    */
   private <T> void runOnFiles(
-      TaskQueue taskQueue, List<T> files, FileAction<T> action, Runnable callback) {
+      TaskQueue taskQueue, List<T> files, FileAction<T> action, Consumer<List<T>> callback) {
     runtime
         .tasks()
-        .runAction(
+        .runTask(
             taskQueue,
             () -> {
+              List<T> failedFiles = new ArrayList<>();
               for (T file : files) {
                 try {
                   action.runOn(file);
                 } catch (IOException e) {
                   LOGGER.warn("cannot free the space of a file: {}", e.toString());
+                  failedFiles.add(file);
                 }
               }
+              return failedFiles;
             },
             callback);
   }
