@@ -166,6 +166,17 @@ class DetectionScenarioTest extends LoadScenario {
     assertThat(getMembers()).hasSize(2).doesNotContain(hung);
   }
 
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "frozen-core-thread", message = "longest wait")
+  void removesMemberWhoseCoreThreadIsFrozen() {
+    startChainWithSteadyLoad();
+    SimulatedNode frozen = getMembers().get(1);
+    frozen.findRuntime().preemptCoreThread(EventLoop.convertMillis(3_000));
+
+    assertThat(runLoad(2_000)).as("longest wait").isLessThan(300);
+    assertThat(getMembers()).hasSize(2).doesNotContain(frozen);
+  }
+
   @RepeatedTest(LOAD_SEED_COUNT)
   void keepsHeadThatIsSlowWhileTheLoadStarts() {
     startBusyChain();
