@@ -1,6 +1,7 @@
 package io.chainlog.storage;
 
 import io.chainlog.protocol.MalformedDataException;
+import io.chainlog.storage.format.CheckpointedLengths;
 import io.chainlog.storage.format.FileNumbers;
 import io.chainlog.storage.format.RecordScanner;
 import io.chainlog.storage.format.RecordType;
@@ -9,6 +10,7 @@ import io.chainlog.storage.format.ScannedRecord;
 import io.chainlog.storage.format.StoreFile;
 import io.chainlog.storage.index.BatchRun;
 import io.chainlog.storage.io.FileSource;
+import io.chainlog.storage.memory.MemoryDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -17,6 +19,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -40,6 +43,9 @@ public final class DataFileDump {
         Files.isDirectory(realPath) ? Files.list(realPath) : Stream.of(realPath)) {
       candidates = paths.sorted().toList();
     }
+    Map<StoreFile, Integer> checkpointedLengths =
+        readCheckpointedLengths(
+            Files.isDirectory(realPath) ? realPath : Objects.requireNonNull(realPath.getParent()));
     var incompleteFiles = new ArrayList<String>();
     boolean foundFile = false;
     for (Path candidate : candidates) {
@@ -58,6 +64,8 @@ public final class DataFileDump {
           if (scanner.hasSkippedContent()
               || scanner.hasReadError()
               || scanner.getPosition() < findLastBatchPosition(candidate, file)
+              || (!hasEndRecord
+                  && scanner.getPosition() < checkpointedLengths.getOrDefault(file, 0))
               || (file.kind() == StoreFile.Kind.STREAM
                   && !hasEndRecord
                   && (hasWrittenSuccessor(candidate, file)
@@ -72,6 +80,27 @@ public final class DataFileDump {
           "path=" + path + " is not a data file under its original name, and contains none");
     }
     return incompleteFiles;
+  }
+
+  /** Reads the checkpoints into memory, because a running node replaces them. */
+  private static Map<StoreFile, Integer> readCheckpointedLengths(Path directory)
+      throws IOException {
+    var checkpoints = new MemoryDirectory();
+    try (Stream<Path> paths = Files.list(directory)) {
+      for (Path path : paths.toList()) {
+        StoreFile file = StoreFile.parseName(path.getFileName().toString());
+        if (file != null && CheckpointedLengths.isCheckpoint(file)) {
+          try {
+            byte[] bytes = Files.readAllBytes(path);
+            checkpoints.createFile(file.name());
+            checkpoints.writeFile(file.name(), 0, List.of(bytes));
+          } catch (IOException _) {
+            // The dump needs no checkpoint.
+          }
+        }
+      }
+    }
+    return CheckpointedLengths.readLengths(checkpoints);
   }
 
   /** A process writes to its next stream file only after it has synced the END of this one. */

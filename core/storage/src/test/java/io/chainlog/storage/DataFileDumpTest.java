@@ -14,6 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class DataFileDumpTest {
   @TempDir Path path;
@@ -70,6 +72,29 @@ final class DataFileDumpTest {
     removeLastRecord(name, /* keepsLength= */ true);
 
     assertThat(DataFileDump.dumpRecords(path, (_, _) -> {})).containsExactly(name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsCopyFileWithoutIndexThatHasLostARecord(boolean keepsLength) throws IOException {
+    StoreFixture fixture = createFixture();
+    LogStore log = fixture.store.openLog(4);
+    log.appendBatch(RecordBatch.createMarker(1, 0));
+    log.skipTo(log.getEpochHistory(), 2);
+    fixture.fillBatches(log, List.of(TestBatches.createBatch(1, 0), TestBatches.createBatch(1, 1)));
+    fixture.runFor(10_000);
+    copyStore(fixture);
+    String name = fixture.listFiles(".copy.data").getFirst();
+    Files.delete(path.resolve(fixture.listFiles(".copy.index").getFirst()));
+    assertThat(DataFileDump.dumpRecords(path, (_, _) -> {})).isEmpty();
+
+    removeLastRecord(name, keepsLength);
+    Files.delete(path.resolve(fixture.listFiles(".checkpoint").getFirst()));
+
+    assertThat(DataFileDump.dumpRecords(path, (_, _) -> {})).containsExactly(name);
+    assertThat(DataFileDump.dumpRecords(path.resolve(name), (_, _) -> {})).containsExactly(name);
+    Files.write(path.resolve(fixture.listFiles(".checkpoint.mirror").getFirst()), new byte[100]);
+    assertThat(DataFileDump.dumpRecords(path, (_, _) -> {})).as("without a checkpoint").isEmpty();
   }
 
   @Test
