@@ -7,5 +7,5 @@
   A lone host that is up to 5 s off the time that the leader remembers gets that time. A poll says whether the node lacks the time (version 5), and its logs are then `WAITING`, with the remedy.
 - **Rejected:** The midpoint halves the error, but neither host then continues the cluster time, so every update would be a tie. The earlier clock at any disagreement would trim entries early by that much.
 - **Test:** Three new tests of `ClusterTimeTest`; the first was the expected failure. Both relaxations of the simulator are undone.
-- **Cost:** On two hosts whose slower clock is the wrong one, timestamps are early by its error, as in 1.1.0. If that clock goes on drifting slowly, the cluster time follows it. Status warns throughout.
+- **Cost:** On two hosts whose slower clock is the wrong one, timestamps are early by its error, as in 1.1.0. Status warns throughout.
 - **Open:** Above 5 s the heads still wait. Readings of T and T + d are the same whichever is right, so any choice can trim entries early by d, or fix every later timestamp of a log at d in the future.

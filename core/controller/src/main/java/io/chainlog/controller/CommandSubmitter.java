@@ -106,7 +106,7 @@ final class CommandSubmitter {
     // until the suspensions that its gap calls for have committed.
     boolean recordsTime =
         !isHalted.getAsBoolean()
-            && clock.isSettled(nowMs)
+            && clock.isRecordable(nowMs)
             && RetentionRules.planSuspensions(state, timeMs).isEmpty();
     var partScope =
         finalScope == Command.Scope.LAST_PART

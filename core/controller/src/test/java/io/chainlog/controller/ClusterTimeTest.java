@@ -458,6 +458,34 @@ class ClusterTimeTest {
     assertThat(cluster.getStatus().warnings()).anyMatch(text -> text.contains("the cluster time"));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 28, 35})
+  void followsNoDriftOfEarlierClockBeyondToleratedDisagreement(int leaderChangeStep) {
+    ModelCluster cluster = restartTwoHosts(-2000);
+    ModelNode slowNode = cluster.nodes.getFirst();
+    cluster.runFor(10_000);
+    assertThat(slowNode.clusterTime.isKnown()).isTrue();
+
+    for (int step = 1; step <= 100; step++) {
+      slowNode.clockSkewMs -= 100;
+      // As a real node does, once a time of several hosts has agreed with its clock.
+      slowNode.clockSteady |= slowNode.clusterTime.hostCount() > 1;
+      if (step == leaderChangeStep) {
+        cluster.core.handleLeadershipGain();
+      }
+      cluster.runFor(1000);
+
+      if (slowNode.clusterTime.isKnown()) {
+        assertThat(cluster.scheduler.getWallClockMillis() - slowNode.clusterTime.timeMs())
+            .as("error of the cluster time")
+            .isLessThan(ClusterTime.MAX_DISAGREEMENT_MS + ClusterTime.MAX_SKEW_MS);
+      }
+    }
+    slowNode.clockSkewMs = 0;
+    cluster.runFor(3000);
+    assertThat(slowNode.clusterTime.hostCount()).isEqualTo(2);
+  }
+
   @Test
   void continuesRememberedTimeIfOnlyRunningHostDiffersSlightly() {
     var cluster = new ModelCluster(3);

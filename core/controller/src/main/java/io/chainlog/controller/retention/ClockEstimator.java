@@ -77,6 +77,14 @@ public final class ClockEstimator {
   private long updateTimeMs;
   private long firstSampleTimeMs;
   private @Nullable Long tieStartMs;
+
+  /**
+   * Whether the earlier of two tied clocks has counted since the hosts last agreed. It may be the
+   * wrong one, so no later vote may treat its time as the cluster time that a right clock
+   * continues.
+   */
+  private boolean hasUsedTiedClock;
+
   private Set<String> skewedProcesses = Set.of();
 
   /**
@@ -144,6 +152,11 @@ public final class ClockEstimator {
   public boolean isSettled(long nowMs) {
     return estimate.hostCount() == ClusterTime.QUORUM
         || (estimate.hostCount() > 0 && nowMs - firstSampleTimeMs >= SETTLING_DELAY_MS);
+  }
+
+  /** Returns whether later leaders may track the time. See {@link RecordedTimeTracker}. */
+  public boolean isRecordable(long nowMs) {
+    return isSettled(nowMs) && !hasUsedTiedClock;
   }
 
   public Estimate getEstimate() {
@@ -231,19 +244,25 @@ public final class ClockEstimator {
       estimate = voteMs == null ? Estimate.PENDING : new Estimate(voteMs, hostCount);
     } else if (hostCount == 2 && disagreementMs > ClusterTime.MAX_SKEW_MS) {
       // Either clock may be the wrong one, so only continuity can select the exact time.
-      Long voteMs = findContinuedVote(votes, nowMs);
+      Long voteMs = hasUsedTiedClock ? null : findContinuedVote(votes, nowMs);
       isTied = voteMs == null;
-      if (isTied && hasTieTimedOut && disagreementMs <= MAX_DISAGREEMENT_MS) {
-        // The earlier clock, because the timestamps of a log never fall.
-        voteMs = medianMs;
+      if (voteMs != null) {
+        estimate = new Estimate(voteMs, hostCount);
+        referenceOffsetMs = voteMs;
+      } else if (hasTieTimedOut && disagreementMs <= MAX_DISAGREEMENT_MS) {
+        // The earlier clock, because the timestamps of a log never fall. The time of one host
+        // makes no node steady.
+        estimate = new Estimate(medianMs, /* hostCount= */ 1);
+        hasUsedTiedClock = true;
+      } else {
+        estimate = Estimate.PENDING;
       }
-      estimate = voteMs == null ? Estimate.PENDING : new Estimate(voteMs, hostCount);
-      referenceOffsetMs = voteMs == null ? referenceOffsetMs : voteMs;
     } else if (disagreementMs
         > (votes.size() > 2 ? MAX_DISAGREEMENT_MS : ClusterTime.MAX_SKEW_MS)) {
       estimate = Estimate.UNKNOWN;
     } else {
       estimate = new Estimate(medianMs, hostCount);
+      hasUsedTiedClock = false;
       // The reference must not follow a drifting clock up to the limit of the disagreement.
       if (hostCount > 1
           && (votes.size() > 2
