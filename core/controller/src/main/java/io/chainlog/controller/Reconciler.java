@@ -5,6 +5,7 @@ import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.Reconfiguration;
 import io.chainlog.controller.admin.Adoption;
 import io.chainlog.controller.admin.ArchiveRecovery;
+import io.chainlog.controller.admin.RequestIdHolders;
 import io.chainlog.controller.admin.TablePropagation;
 import io.chainlog.controller.planning.Balancer;
 import io.chainlog.controller.planning.ChainView;
@@ -424,6 +425,12 @@ final class Reconciler {
             : null;
     if (admission != null) {
       return admission;
+    }
+    if (plan.change() == null) {
+      LogRecord log = RequestIdHolders.recordAwaitedHolders(view, state.getClusterVersion());
+      if (!log.equals(view.log())) {
+        return new Change.PutLog(log, null);
+      }
     }
     if (plan.change() != null || !sweptLogs.contains(logId)) {
       return plan.change();

@@ -47,6 +47,7 @@ class AdoptedFieldsTest {
           "archive",
           "archiveHistoryId",
           "archivePosition",
+          "awaitedIdHolders",
           "archiveSearch");
 
   /** Without these, a log waits for a catalog or an operator, or confirms fewer entries. */

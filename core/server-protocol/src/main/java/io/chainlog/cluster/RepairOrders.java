@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param archiveSearch present from a lost end until a later epoch has become active
  * @param needsLearners whether the log cannot commit without a learner, so that none may pause for
  *     the backlog of its disk. It is set only while one has a backlog.
+ * @param awaitedIdHolders the running nodes that may have request ids of {@code lostRanges}. The
+ *     first member gives up no id until each has answered, because it cannot tell them from stopped
+ *     ones.
  */
 public record RepairOrders(
     @JsonProperty(defaultValue = "[]") List<DeletionOrder> deletions,
@@ -30,9 +33,11 @@ public record RepairOrders(
     @SinceVersion(ClusterVersion.RELEASE_1_2) long archiveHistoryId,
     @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable LogPosition archivePosition,
     @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable ArchiveSearch archiveSearch,
-    @SinceVersion(ClusterVersion.RELEASE_1_3) boolean needsLearners) {
+    @SinceVersion(ClusterVersion.RELEASE_1_3) boolean needsLearners,
+    @SinceVersion(ClusterVersion.RELEASE_1_3) List<String> awaitedIdHolders) {
   public static final RepairOrders NONE =
-      new RepairOrders(List.of(), List.of(), List.of(), false, List.of(), 0, null, null, false);
+      new RepairOrders(
+          List.of(), List.of(), List.of(), false, List.of(), 0, null, null, false, List.of());
 
   /** The node copies no entry below {@code fromOffset}. */
   public record CopyRestriction(String nodeId, long fromOffset) {}

@@ -93,6 +93,7 @@ final class DataLossAcceptance {
     }
     LogRecord log =
         acceptRanges(editor, view, view.getRegisteredMembers().getFirst(), lost).buildLog();
+    log = RequestIdHolders.recordAwaitedHolders(view.withLog(log), state.getClusterVersion());
     if (request.preview()) {
       effects.add("--yes requires" + formatLostEntriesFlag(lost) + ".");
     }
@@ -266,6 +267,7 @@ final class DataLossAcceptance {
     }
     LogRecord log =
         ArchiveRecovery.orderSearch(view.topic(), editor.buildLog(), view.getEpoch() + 1);
+    log = RequestIdHolders.recordAwaitedHolders(view.withLog(log), state.getClusterVersion());
     if (view.topic().archive().isEnabled() && !usesArchive) {
       effects.add(ArchiveRecovery.describeSearch(view.topic(), log));
     }

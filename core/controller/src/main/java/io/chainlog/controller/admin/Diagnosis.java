@@ -266,7 +266,9 @@ record Diagnosis(State state, String reason, String resolution) {
       String reason = referenceId + " has the end of the log, and ";
       return lost.isEmpty()
           ? new Diagnosis(
-              State.WAITING, reason + "is recovering the request ids of older entries", "")
+              State.WAITING,
+              reason + "is recovering the request ids of older entries",
+              RequestIdHolders.formatWaitAdvice(view))
           : new Diagnosis(State.WAITING, reason + lost.formatReason(), formatLossAdvice(view));
     }
     return switch (recovery.evaluateAllReports()) {

@@ -51,6 +51,7 @@ public final class LogEditor {
   private long archiveHistoryId;
   private @Nullable LogPosition archivePosition;
   private @Nullable ArchiveSearch archiveSearch;
+  private List<String> awaitedIdHolders;
 
   LogEditor(LogRecord log) {
     var chain = log.chain();
@@ -79,6 +80,7 @@ public final class LogEditor {
     archiveHistoryId = chain.repairs().archiveHistoryId();
     archivePosition = chain.repairs().archivePosition();
     archiveSearch = chain.repairs().archiveSearch();
+    awaitedIdHolders = chain.repairs().awaitedIdHolders();
     lossPreviewEpoch = log.lossPreviewEpoch();
     lossPreviewPosition = log.lossPreviewPosition();
   }
@@ -320,6 +322,11 @@ public final class LogEditor {
     return this;
   }
 
+  public LogEditor setAwaitedIdHolders(List<String> nodeIds) {
+    awaitedIdHolders = nodeIds;
+    return this;
+  }
+
   public LogEditor clearLostRanges() {
     lostRanges = List.of();
     return this;
@@ -430,7 +437,8 @@ public final class LogEditor {
                     ? archivePosition
                     : null,
                 archiveSearch,
-                needsLearners));
+                needsLearners,
+                lostRanges.isEmpty() ? List.of() : awaitedIdHolders));
     return new LogRecord(
         original.topic(),
         original.index(),

@@ -6,8 +6,10 @@ import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.Scheduler;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.RequestIndex.ClientImport;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,9 @@ final class ClientIndexCopier {
 
   /** Identifies the page that is being fetched, from whichever holder. */
   private long fetchId;
+
+  /** The holders that had nothing for the present page. */
+  private final Set<NodeIdentity> exhaustedHolders = new HashSet<>();
 
   private boolean storingPage;
   private int holderIndex;
@@ -64,6 +69,7 @@ final class ClientIndexCopier {
 
   /** Asks every holder again, at the highest rate. */
   void restartSearch() {
+    exhaustedHolders.clear();
     unansweredCount = 0;
     nextFetchNanos = scheduler.getMonotonicNanos();
   }
@@ -72,8 +78,14 @@ final class ClientIndexCopier {
    * Returns whether a holder may still supply a page, judging by the requests since the last one.
    */
   boolean isSearching() {
-    return clientImport != null
-        && (storingPage || unansweredCount < SEARCH_ROUND_COUNT * holders.listHolders().size());
+    if (clientImport == null) {
+      return false;
+    }
+    List<NodeIdentity> sources = holders.listHolders();
+    return storingPage
+        || unansweredCount < SEARCH_ROUND_COUNT * sources.size()
+        || sources.stream()
+            .anyMatch(source -> holders.isAwaited(source) && !exhaustedHolders.contains(source));
   }
 
   void handleTick() {
@@ -104,7 +116,10 @@ final class ClientIndexCopier {
           storingPage = false;
           if (imported) {
             continueImport(current, sender);
-          } else if (unansweredCount < holders.listHolders().size()) {
+            return;
+          }
+          exhaustedHolders.add(sender);
+          if (unansweredCount < holders.listHolders().size()) {
             holderIndex++;
             sendFetch(current);
           }
@@ -113,6 +128,7 @@ final class ClientIndexCopier {
 
   private void continueImport(ClientImport current, NodeIdentity source) {
     fetchId++;
+    exhaustedHolders.clear();
     unansweredCount = 0;
     holderIndex = holders.listHolders().indexOf(source);
     if (current.getNextRequest() != null) {

@@ -13,6 +13,9 @@ public interface HolderDirectory {
   /** Returns the other members, and then the other holders. */
   List<NodeIdentity> listHolders();
 
+  /** Returns whether no request id may be given up before {@code holder} has answered. */
+  boolean isAwaited(NodeIdentity holder);
+
   /** Returns the offsets whose entries an operator gave up, whoever still holds them. */
   List<OffsetRange> getAcceptedLosses();
 

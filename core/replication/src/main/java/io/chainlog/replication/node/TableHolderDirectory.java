@@ -42,6 +42,12 @@ final class TableHolderDirectory implements HolderDirectory {
   }
 
   @Override
+  public boolean isAwaited(NodeIdentity holder) {
+    ChainConfiguration chain = table.findChain(logId);
+    return chain != null && chain.repairs().awaitedIdHolders().contains(holder.nodeId());
+  }
+
+  @Override
   public List<OffsetRange> getAcceptedLosses() {
     return bounds.listAcceptedLosses();
   }

@@ -33,6 +33,11 @@ import org.junit.jupiter.api.RepeatedTest;
 
 /** Replicas from {@code node rebuild}, whose first markers were in deleted files. */
 class RebuildScenarioTest extends Scenario {
+  private static final byte[] LOST_ENTRY =
+      Payloads.encodeEntry(new RequestKey("retrying-client", 0), 0);
+  private static final AdminRequest RANGE_ACCEPTANCE =
+      new AdminRequest.AcceptDataLoss(Operator.TOPIC, 0, Long.MAX_VALUE, Long.MAX_VALUE, false);
+
   @RepeatedTest(SEED_COUNT)
   void admitsRebuiltReplicaOfTrimmedLogWithTermsOfHead() throws IOException {
     startChain(3);
@@ -219,12 +224,64 @@ class RebuildScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void keepsRequestIdsOfUnreachableHolderBehindRebuiltReference() throws IOException {
+    reachHolderOfRequestIds();
+
+    operator.sendRequest(RANGE_ACCEPTANCE);
+    waitUntil("a range is given up", () -> !log.getLostRanges().isEmpty());
+    runFor(10_000);
+
+    assertRetryIsExpired();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void waitsForRequestIdsOfHolderWhoseLinkFailsAtTheAcceptance() throws IOException {
+    SimulatedNode holder = reachHolderOfRequestIds();
+
+    dropPeerMessagesFrom(holder);
+    operator.sendRequest(RANGE_ACCEPTANCE);
+    waitUntil("a range is given up", () -> !log.getLostRanges().isEmpty());
+    runFor(20_000);
+    String resolution = operator.getLogs().getFirst().resolution();
+    network.healNetwork();
+    runFor(10_000);
+
+    assertRetryIsExpired();
+    assertThat(resolution).contains(holder.getName());
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void givesUpRequestIdsOfHolderThatStopsAfterTheAcceptance() throws IOException {
+    SimulatedNode holder = reachHolderOfRequestIds();
+
+    dropPeerMessagesFrom(holder);
+    operator.sendRequest(RANGE_ACCEPTANCE);
+    waitUntil("a range is given up", () -> !log.getLostRanges().isEmpty());
+    holder.crashProcess();
+
+    appendEntries(1);
+  }
+
+  private Network.Rule dropPeerMessagesFrom(SimulatedNode node) {
+    return network.dropMessages(
+        (from, _, message) -> from.equals(node.getName()) && message instanceof PeerMessage);
+  }
+
+  private void assertRetryIsExpired() {
+    assertThat(waitForResponse(sendEntry(getMembers().getFirst(), LOST_ENTRY)).toString())
+        .contains("REQUEST_EXPIRED");
+  }
+
+  /**
+   * Returns the only holder of the request ids of a range without a copy. The rebuilt reference has
+   * just reached it, after a refused acceptance.
+   */
+  private SimulatedNode reachHolderOfRequestIds() throws IOException {
     startChain(3);
     runFor(3000);
     nodeC.wipeDisk();
-    byte[] entry = Payloads.encodeEntry(new RequestKey("retrying-client", 0), 0);
     appendEntries(1);
-    assertThat(waitForResponse(sendEntry(nodeA, entry))).isInstanceOf(Response.Acknowledged.class);
+    assertThat(waitForResponse(sendEntry(nodeA, LOST_ENTRY)))
+        .isInstanceOf(Response.Acknowledged.class);
     appendEntries(200);
     long firstKeptOffset = log.getCommitOffset();
     appendPastCache();
@@ -239,9 +296,7 @@ class RebuildScenarioTest extends Scenario {
     appendEntries(5);
     log.recordDestruction(List.of(new OffsetRange(0, firstKeptOffset)));
 
-    Network.Rule holderBlocker =
-        network.dropMessages(
-            (from, _, message) -> from.equals(holder.getName()) && message instanceof PeerMessage);
+    Network.Rule holderBlocker = dropPeerMessagesFrom(holder);
     Network.Rule copyBlocker = dropMessagesTo(nodeC, PeerMessage.class);
     nodeC.startProcess();
     runFor(2000);
@@ -259,22 +314,15 @@ class RebuildScenarioTest extends Scenario {
     operator.acceptLostEnd(0, log.getCommitOffset(), Long.MAX_VALUE);
     network.removeRule(copyBlocker);
     runFor(10_000);
-    var acceptance =
-        new AdminRequest.AcceptDataLoss(Operator.TOPIC, 0, Long.MAX_VALUE, Long.MAX_VALUE, false);
     var answers = new ArrayList<AdminResponse>();
-    operator.sendRequest(acceptance, answers::add);
+    operator.sendRequest(RANGE_ACCEPTANCE, answers::add);
     runFor(10_000);
     assertThat(answers.toString()).contains("node %s has request ids".formatted(holder.getName()));
     assertThat(log.getLostRanges()).isEmpty();
 
     network.removeRule(holderBlocker);
     runFor(3000);
-    operator.sendRequest(acceptance);
-    waitUntil("a range is given up", () -> !log.getLostRanges().isEmpty());
-    runFor(10_000);
-
-    assertThat(waitForResponse(sendEntry(getMembers().getFirst(), entry)).toString())
-        .contains("REQUEST_EXPIRED");
+    return holder;
   }
 
   private long queryLag(ClientCore reader, long checkpointOffset) {
