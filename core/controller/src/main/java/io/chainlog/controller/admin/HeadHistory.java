@@ -81,6 +81,10 @@ final class HeadHistory {
         continue;
       }
       String headId = event.members().getFirst();
+      // A restarted member may have been a learner, which follows the head past the other members.
+      if (HeadClause.reportsRestart(event, nodeId)) {
+        upstreamIds = upstreamIds.stream().limit(1).toList();
+      }
       if (!upstreamIds.contains(headId) && !HeadClause.keepsHead(event)) {
         LogPosition position = HeadClause.parsePosition(event);
         if (position == null) {

@@ -36,7 +36,7 @@ final class UnconfirmedEntries {
       boolean areDisksCurrent) {
     long offset =
         Math.max(
-            findOffsetInRecord(view, survivor, report, areDisksCurrent),
+            findOffsetInRecord(view, report, areDisksCurrent),
             new HeadHistory(state, view.log()).findSharedOffset(survivor.nodeId(), report));
     // An earlier loss has replaced the epochs for which it hid a suffix of this replica.
     List<DataLoss> losses = view.log().dataLosses();
@@ -60,18 +60,15 @@ final class UnconfirmedEntries {
   }
 
   private static long findOffsetInRecord(
-      ChainView view, NodeIdentity survivor, ReplicaReport report, boolean areDisksCurrent) {
+      ChainView view, ReplicaReport report, boolean areDisksCurrent) {
     LogRecord log = view.log();
     long lastEpoch = report.endPosition().epoch();
     if (lastEpoch < log.activeEpoch() && !hasCommittedLastTerm(log, report)) {
       return Math.max(report.commitOffset(), findCommonOffset(log.committedTermStarts(), report));
     }
-    // The replica is a prefix of these processes' logs, as long as one of them is the head.
+    // The replica is a prefix of that head's log. As a learner, it may have passed other members.
     long previousEpoch = Math.max(lastEpoch, log.activeEpoch());
-    List<NodeIdentity> upstream = listUpstreamMembers(log, previousEpoch, survivor);
-    if (lastEpoch < previousEpoch) {
-      upstream = upstream.stream().limit(1).toList();
-    }
+    List<NodeIdentity> upstream = listRecordedHead(log, previousEpoch);
     // An adoption clears the active epoch, and keeps an offset that may be of another history.
     long commitOffset =
         Math.max(report.commitOffset(), log.activeEpoch() > 0 ? view.recordedCommitOffset() : 0);
@@ -154,19 +151,13 @@ final class UnconfirmedEntries {
     return 0;
   }
 
-  /**
-   * Returns the head of {@code epoch} and the members before {@code survivor}, if it is recorded.
-   */
-  private static List<NodeIdentity> listUpstreamMembers(
-      LogRecord log, long epoch, NodeIdentity survivor) {
-    List<NodeIdentity> members =
-        log.epochs().stream()
-            .filter(record -> record.epoch() == epoch)
-            .flatMap(record -> record.members().stream())
-            .toList();
-    int index =
-        members.stream().map(NodeIdentity::storageId).toList().indexOf(survivor.storageId());
-    return members.stream().limit(Math.max(1, index)).toList();
+  /** Returns the head of {@code epoch}, or an empty list if it is not recorded. */
+  private static List<NodeIdentity> listRecordedHead(LogRecord log, long epoch) {
+    return log.epochs().stream()
+        .filter(record -> record.epoch() == epoch)
+        .flatMap(record -> record.members().stream())
+        .limit(1)
+        .toList();
   }
 
   /** No reporter has a later marker than the survivor, but only a running member proves that. */

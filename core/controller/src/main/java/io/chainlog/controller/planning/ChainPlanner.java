@@ -27,7 +27,9 @@ final class ChainPlanner {
     this.view = health.getView();
     this.health = health;
     members = new ArrayList<>(health.getWorkingMembers());
-    health.getFailures().forEach((id, evidence) -> reasons.add(id + " failed: " + evidence));
+    health
+        .getFailures()
+        .forEach((id, evidence) -> reasons.add(HeadClause.formatFailure(id, evidence)));
   }
 
   /** Returns the next epoch, or null if the present one stays. */

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class FailureDetector {
+  /** Precedes all other evidence, and is stored: see {@link HeadClause#reportsRestart}. */
+  static final String RESTART_EVIDENCE = "it restarted";
+
   private final ChainView view;
   private final List<ReplicaView> remaining = new ArrayList<>();
   private final SortedMap<String, String> failures = new TreeMap<>();
@@ -55,8 +58,8 @@ public final class FailureDetector {
     ReplicaView member = view.getReplica(identity);
     if (!view.isRegistered(identity)) {
       return member.getIdentity().storageId() == identity.storageId()
-          ? "it restarted"
-          : "it restarted with an empty disk";
+          ? RESTART_EVIDENCE
+          : RESTART_EVIDENCE + " with an empty disk";
     }
     if (member.node().isLost()) {
       return "it was declared lost";

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes and reads the start of a running epoch's {@link Reconfiguration#reason}, which states what
+ * Writes and reads the clauses of a running epoch's {@link Reconfiguration#reason} that show what
  * its head holds. It is text, because that is all that every cluster version can store.
  */
 public final class HeadClause {
@@ -46,6 +46,16 @@ public final class HeadClause {
       }
     }
     return position;
+  }
+
+  static String formatFailure(String nodeId, String evidence) {
+    return nodeId + " failed: " + evidence;
+  }
+
+  /** Returns whether another process of that member had registered before {@code event}. */
+  public static boolean reportsRestart(Reconfiguration event, String nodeId) {
+    return (" " + event.reason())
+        .contains(" " + formatFailure(nodeId, FailureDetector.RESTART_EVIDENCE));
   }
 
   /** Returns whether {@code event} states that the previous epoch had the same head process. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.NodeIdentity;
+import io.chainlog.cluster.PeerMessage;
 import io.chainlog.cluster.ReplicaReport;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 
 /** A log that resumes from a former member serves its committed entries, and no others. */
 class UnconfirmedEntryScenarioTest extends Scenario {
@@ -54,6 +56,10 @@ class UnconfirmedEntryScenarioTest extends Scenario {
   }
 
   private void assertEntryIsHidden(long offset) {
+    assertEntryIsHidden(nodeA, offset);
+  }
+
+  private void assertEntryIsHidden(SimulatedNode survivor, long offset) {
     assertRecovery();
     runFor(4_000);
     cluster.getNodes().forEach(client::closeConnection);
@@ -66,7 +72,7 @@ class UnconfirmedEntryScenarioTest extends Scenario {
               client.sendRequest(member, id -> new Request.Read(id, LOG_ID, offset, 1, 1000)));
       assertThat(response.toString()).contains("OFFSET_LOST");
     }
-    assertThat(getReplica(nodeA).listEntryRanges(offset + 1).getLast().toOffset())
+    assertThat(getReplica(survivor).listEntryRanges(offset + 1).getLast().toOffset())
         .as("the end of the entries on the disk")
         .isEqualTo(offset + 1);
     assertThat(
@@ -126,6 +132,50 @@ class UnconfirmedEntryScenarioTest extends Scenario {
     acceptLostEnd(4);
 
     assertRecovery();
+  }
+
+  /**
+   * In odd repetitions the later epoch is not recorded as active, so it only may have committed.
+   */
+  @RepeatedTest(SEED_COUNT)
+  void hidesTheEntryThatARestartedTailHasCopiedFromTheHead(RepetitionInfo repetition) {
+    startChain(3);
+    restartNode(nodeC);
+    assertRecovery();
+    operator.sendRequest(new AdminRequest.SetChainLength(Operator.TOPIC, 3, 3, false));
+    cluster.setChainLength(3, 3);
+    runFor(5_000);
+    assertThat(getMembers()).containsExactly(nodeA, nodeB, nodeC);
+    long offset = log.getCommitOffset();
+    network.dropMessages(
+        (_, to, message) -> to.equals(nodeB.getName()) && message instanceof PeerMessage.Replicate);
+    unconfirmedRequestId = createRequestId();
+    sendAppend(nodeA, unconfirmedRequestId);
+    waitUntilDurable(nodeA, offset + 1);
+    restartNode(nodeC);
+    waitUntil("the tail is a learner", () -> !getChain().learners().isEmpty());
+    waitUntilDurable(nodeC, offset + 1);
+    List.of(nodeA, nodeC).forEach(SimulatedNode::losePower);
+    waitUntil("the middle leads", () -> getMembers().indexOf(nodeB) == 0);
+    network.healNetwork();
+    if (repetition.getCurrentRepetition() % 2 == 0) {
+      cluster.addNode();
+      cluster.addNode();
+      runFor(5_000);
+      operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeA.getName(), false));
+      assertThat(appendEntry(createRequestId())).isEqualTo(offset);
+      runFor(1_000);
+    }
+    cluster.getNodes().stream()
+        .filter(node -> !node.equals(nodeC))
+        .forEach(SimulatedNode::wipeDisk);
+    log.recordLostEnd(offset);
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+    runFor(3_000);
+
+    acceptLostEnd(offset);
+
+    assertEntryIsHidden(nodeC, offset);
   }
 
   private void startChainBeforeFinalization() {
