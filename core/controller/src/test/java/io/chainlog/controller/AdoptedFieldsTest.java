@@ -57,6 +57,7 @@ class AdoptedFieldsTest {
           "lossPreviewEpoch",
           "lossPreviewPosition",
           "committedTermStarts",
+          "timeLimits",
           "admittedNodeIds");
 
   @Test

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaitedIdHolders the running nodes that may have request ids of {@code lostRanges}. The
  *     first member gives up no id until each has answered, because it cannot tell them from stopped
  *     ones.
+ * @param timeLimits one for each {@code log resume} that replaced a whole chain after a power loss
  */
 public record RepairOrders(
     @JsonProperty(defaultValue = "[]") List<DeletionOrder> deletions,
@@ -34,13 +35,25 @@ public record RepairOrders(
     @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable LogPosition archivePosition,
     @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable ArchiveSearch archiveSearch,
     @SinceVersion(ClusterVersion.RELEASE_1_3) boolean needsLearners,
-    @SinceVersion(ClusterVersion.RELEASE_1_3) List<String> awaitedIdHolders) {
+    @SinceVersion(ClusterVersion.RELEASE_1_3) List<String> awaitedIdHolders,
+    @SinceVersion(ClusterVersion.RELEASE_1_3) List<TimeLimit> timeLimits) {
   public static final RepairOrders NONE =
       new RepairOrders(
-          List.of(), List.of(), List.of(), false, List.of(), 0, null, null, false, List.of());
+          List.of(), List.of(), List.of(), false, List.of(), 0, null, null, false, List.of(),
+          List.of());
 
   /** The node copies no entry below {@code fromOffset}. */
   public record CopyRestriction(String nodeId, long fromOffset) {}
+
+  /** Unless disks were restored, no batch up to {@code epoch} is later than {@code timestampMs}. */
+  @SinceVersion(ClusterVersion.RELEASE_1_3)
+  public record TimeLimit(long epoch, long timestampMs) {}
+
+  /** Returns whether a replica's last batch disproves an operator's {@code log resume}. */
+  public boolean exceedsTimeLimit(long lastEpoch, long lastTimestampMs) {
+    return timeLimits.stream()
+        .anyMatch(limit -> lastEpoch <= limit.epoch() && lastTimestampMs > limit.timestampMs());
+  }
 
   public @Nullable DeletionOrder findDeletion(NodeIdentity target) {
     for (DeletionOrder order : deletions) {

@@ -30,6 +30,9 @@ final class LogResumption {
   private static final String WARNING =
       "If the controllers or the named nodes have lost synced writes, as after a restore from a snapshot, acknowledged entries are lost and their offsets are assigned again.";
 
+  /** A head admits appends for 3 s without the controllers, and their recorded time can lag. */
+  private static final long TIME_LIMIT_MARGIN_MS = 10_000;
+
   private LogResumption() {}
 
   /** Ends a halt whose polls agree with the table, and with it every wait for the other nodes. */
@@ -37,15 +40,18 @@ final class LogResumption {
       StaleStateGuard guard, long nowMs, long clusterTimeMs, boolean preview) {
     RestoreRecord confirmed = guard.confirmTable(nowMs, clusterTimeMs);
     List<String> downIds = confirmed.unverified().nodeIds();
+    long stopTimeMs = guard.getStopTimeMs();
     var logs = new ArrayList<LogRecord>();
     var effects = new ArrayList<>(List.of(WARNING));
     for (ChainView view : guard.getObservations().viewChains(nowMs)) {
       LogRecord trusted = trustRunningMembers(view);
       LogRecord log = trusted == null ? view.log() : trusted;
-      logs.add(
-          downIds.isEmpty()
-              ? log
-              : log.editLog().disownLaterEpochs(confirmed.baseEpoch()).buildLog());
+      LogEditor editor = log.editLog().disownLaterEpochs(confirmed.baseEpoch());
+      // An epoch that has needed trust has no running process, so it stores no further batch.
+      if (stopTimeMs > 0 && !log.epochs().getLast().equals(view.log().epochs().getLast())) {
+        editor.addTimeLimit(stopTimeMs + TIME_LIMIT_MARGIN_MS);
+      }
+      logs.add(downIds.isEmpty() ? log : editor.buildLog());
       effects.add(trusted == null ? formatFurtherWait(view) : formatEffect(view));
     }
     UnverifiedState unverified =

@@ -260,8 +260,7 @@ public final class StaleStateGuard {
     var changes = new ArrayList<Change>();
     changes.add(new Change.PutSettings(state.getSettings().withRestore(next)));
     var signs = new RollbackSigns(state, observations.viewNodes(nowMs));
-    long stopTimeMs =
-        state.getClusterVersion() >= ClusterVersion.RELEASE_1_3 ? state.getRecordedTimeMs() : 0;
+    long stopTimeMs = getStopTimeMs();
     for (LogRecord log : logs) {
       TopicDescriptor topic = state.getTopicOfLog(log).value();
       // Only the archive can show that all disks are old. A read-only one may be another cluster's,
@@ -280,6 +279,11 @@ public final class StaleStateGuard {
     changes.addAll(StateVerifier.planSuspensions(state, next.unverified(), clusterTimeMs));
     new AdminHistory(state).planPreviewExpiry(clusterTimeMs).ifPresent(changes::add);
     return changes;
+  }
+
+  /** Returns the last cluster time before the halt, or 0 if no order can carry it yet. */
+  long getStopTimeMs() {
+    return state.getClusterVersion() >= ClusterVersion.RELEASE_1_3 ? state.getRecordedTimeMs() : 0;
   }
 
   RestoreRecord confirmTable(long nowMs, long clusterTimeMs) {

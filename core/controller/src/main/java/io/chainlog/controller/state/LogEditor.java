@@ -52,6 +52,7 @@ public final class LogEditor {
   private @Nullable LogPosition archivePosition;
   private @Nullable ArchiveSearch archiveSearch;
   private List<String> awaitedIdHolders;
+  private final List<RepairOrders.TimeLimit> timeLimits;
 
   LogEditor(LogRecord log) {
     var chain = log.chain();
@@ -81,6 +82,7 @@ public final class LogEditor {
     archivePosition = chain.repairs().archivePosition();
     archiveSearch = chain.repairs().archiveSearch();
     awaitedIdHolders = chain.repairs().awaitedIdHolders();
+    timeLimits = new ArrayList<>(chain.repairs().timeLimits());
     lossPreviewEpoch = log.lossPreviewEpoch();
     lossPreviewPosition = log.lossPreviewPosition();
   }
@@ -232,6 +234,12 @@ public final class LogEditor {
   public LogEditor disownLaterEpochs(long baseEpoch) {
     dataLosses.add(
         new DataLoss(baseEpoch, new LogPosition(epoch, Long.MAX_VALUE), List.of(), List.of(), 0));
+    return this;
+  }
+
+  /** Records that no batch up to the present epoch is later than {@code timestampMs}. */
+  public LogEditor addTimeLimit(long timestampMs) {
+    timeLimits.add(new RepairOrders.TimeLimit(epoch, timestampMs));
     return this;
   }
 
@@ -438,7 +446,8 @@ public final class LogEditor {
                     : null,
                 archiveSearch,
                 needsLearners,
-                lostRanges.isEmpty() ? List.of() : awaitedIdHolders));
+                lostRanges.isEmpty() ? List.of() : awaitedIdHolders,
+                List.copyOf(timeLimits)));
     return new LogRecord(
         original.topic(),
         original.index(),

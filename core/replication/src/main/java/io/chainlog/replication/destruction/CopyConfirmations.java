@@ -33,7 +33,10 @@ public final class CopyConfirmations {
   private final Map<NodeIdentity, PeerMessage.RangeReport> reports = new HashMap<>();
   private long lastQueryNanos;
 
-  /** The commit offset in all queries since {@code firstQueryNanos}. */
+  /**
+   * The {@link DataDestroyer#findKeptOffset kept offset} in all queries since {@code
+   * firstQueryNanos}.
+   */
   private long queriedOffset = -1;
 
   private long firstQueryNanos;
@@ -51,13 +54,14 @@ public final class CopyConfirmations {
     long nowNanos = clock.getAsLong();
     if (nowNanos - lastQueryNanos >= QUERY_INTERVAL_NANOS) {
       lastQueryNanos = nowNanos;
-      if (queriedOffset != log.getCommitOffset()) {
-        queriedOffset = log.getCommitOffset();
+      long keptOffset = DataDestroyer.findKeptOffset(chain, log);
+      if (queriedOffset != keptOffset) {
+        queriedOffset = keptOffset;
         firstQueryNanos = nowNanos;
       }
       var query =
           new PeerMessage.RangeQuery(
-              log.getLogId(), chain.epoch(), nowNanos, log.getPositionAt(log.getCommitOffset()));
+              log.getLogId(), chain.epoch(), nowNanos, log.getPositionAt(keptOffset));
       chain.members().forEach(member -> sender.accept(member.identity(), query));
     }
   }
@@ -96,7 +100,7 @@ public final class CopyConfirmations {
   /** A gap is no copy of the entries that this replica still holds at its offsets. */
   private boolean lacksOwnEntry(PeerMessage.RangeReport report) {
     List<OffsetRange> entryRanges = log.listEntryRanges(log.getCommitOffset());
-    return report.commonOffset() < log.getCommitOffset()
+    return report.commonOffset() < queriedOffset
         || !OffsetRanges.intersectRanges(entryRanges, report.gapRanges()).isEmpty();
   }
 
@@ -113,7 +117,7 @@ public final class CopyConfirmations {
         .removeIf(
             report ->
                 report.epoch() != chain.epoch()
-                    || queriedOffset != log.getCommitOffset()
+                    || queriedOffset != DataDestroyer.findKeptOffset(chain, log)
                     || report.queryId() - firstQueryNanos < 0
                     || nowNanos - report.queryId() > MAX_AGE_NANOS);
   }

@@ -76,7 +76,7 @@ public final class DataDestroyer {
       return Alignment.STALE_SOURCE;
     }
 
-    if (common.offset() < log.getCommitOffset()) {
+    if (common.offset() < findKeptOffset(chain, log)) {
       return Alignment.DIVERGED;
     }
     if (common.isBefore(log.getEndPosition())) {
@@ -249,6 +249,16 @@ public final class DataDestroyer {
     recorder.recordEntries(reason, log.getLogId(), range, epoch);
     evidenceByLogId.remove(log.getLogId());
     store.deleteLog(log.getLogId());
+  }
+
+  /**
+   * Returns the end of the entries that no other history may replace. The stored commit offset
+   * lags, so all entries count if they show that the log has resumed from restored disks.
+   */
+  static long findKeptOffset(ChainConfiguration chain, LogStore log) {
+    return chain.repairs().exceedsTimeLimit(log.getEndPosition().epoch(), log.getLastTimestampMs())
+        ? log.getEndOffset()
+        : log.getCommitOffset();
   }
 
   private boolean isListed(ChainConfiguration chain) {

@@ -10,7 +10,9 @@ import io.chainlog.simulator.cluster.SimulatedController;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.RequestKey;
 import io.chainlog.simulator.workload.Payloads;
+import io.chainlog.storage.LogStore;
 import io.chainlog.storage.memory.MemoryDirectory;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +83,83 @@ class ControllerRestartScenarioTest extends Scenario {
 
     assertThat(appendEntry(createRequestId())).isEqualTo(3);
     assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void readmitsHeadWithUncommittedEntryAfterResumption() {
+    startChain(3);
+    runFor(20_000);
+    dropRecordsFrom(nodeA);
+    sendAppend(nodeA, createRequestId());
+    waitUntilDurable(nodeA, 4);
+    cutPower(List.of(nodeA));
+    network.healNetwork();
+    runFor(20_000);
+
+    resumeAllLogs();
+
+    assertThat(appendEntry(createRequestId())).isEqualTo(3);
+    assertRecovery();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void keepsLastEntryOfHeadThatRejoinsAfterResumptionFromSnapshots() {
+    resumeFromSnapshotsWithoutHead(/* snapshotAgeMs= */ 15_000);
+
+    assertReturningHeadKeepsItsEntry();
+  }
+
+  /** The chain is whole again, so the former head gets a deletion order instead of a role. */
+  @RepeatedTest(SEED_COUNT)
+  void keepsLastEntryOfSurplusReplicaAfterResumptionFromSnapshots() {
+    resumeFromSnapshotsWithoutHead(/* snapshotAgeMs= */ 15_000);
+    cluster.addNode();
+    waitUntil("the chain is whole", () -> getMembers().size() == 3 && operator.areChainsWhole());
+
+    assertReturningHeadKeepsItsEntry();
+  }
+
+  /** All disks equal those in {@link #readmitsHeadWithUncommittedEntryAfterResumption}. */
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "entries-after-false-resume", message = "the former head's entries")
+  void keepsLastEntryOfHeadAfterResumptionFromSnapshotsOfTheLastSeconds() {
+    resumeFromSnapshotsWithoutHead(/* snapshotAgeMs= */ 0);
+
+    assertReturningHeadKeepsItsEntry();
+  }
+
+  /** Leaves the acknowledged offset 3 only on the head, above its stored commit offset. */
+  private void resumeFromSnapshotsWithoutHead(long snapshotAgeMs) {
+    startChain(3);
+    runFor(2000);
+    int commandCount = cluster.getConsensus().getCommandCount();
+    MemoryDirectory middleImage = nodeB.getDirectory().copySyncedState();
+    MemoryDirectory tailImage = nodeC.getDirectory().copySyncedState();
+    runFor(snapshotAgeMs);
+    appendEntries(1);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getNodes().forEach(client::closeConnection);
+    nodeB.rollBackDisk(middleImage);
+    nodeC.rollBackDisk(tailImage);
+    log.recordLostEnd(3);
+    operator.expectDivergence();
+    cluster.getConsensus().rollBackLog(commandCount);
+    startNodesExcept(List.of(nodeA));
+    resumeAllLogs();
+    // No append follows, because it would reuse offset 3: the statement is false.
+    waitForMembers(nodeB, nodeC);
+    runFor(2000);
+  }
+
+  private void assertReturningHeadKeepsItsEntry() {
+    nodeA.startProcess();
+    runFor(90_000);
+
+    assertThat(getReplica(nodeA))
+        .as("the former head's entries")
+        .isNotNull()
+        .returns(4L, LogStore::getEndOffset);
+    assertThat(operator.listDivergedNodes()).containsExactly(nodeA);
   }
 
   /** The former head keeps running, so the coverage rule alone would let it continue. */
