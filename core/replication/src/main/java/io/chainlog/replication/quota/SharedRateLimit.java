@@ -24,7 +24,12 @@ final class SharedRateLimit {
   // A new client id starts without a debt, so these bound what a series of them can send at once.
   static final int MAX_TOTAL_DEBT_BYTES = 32 << 20;
   private static final int MAX_TOTAL_DEBT_SECONDS = 10;
+
+  /** Bounds the memory. Beyond it, the smallest debt passes to {@link #POOLED_SENDER}. */
   static final int MAX_DEBTOR_COUNT = 16_384;
+
+  /** No client id is empty. */
+  private static final Sender POOLED_SENDER = new Sender("", "");
 
   /** A debt is repaid when {@code repaidBytes} reaches {@code endBytes}. */
   private record Debt(Sender sender, double endBytes, long sequence) {}
@@ -82,24 +87,22 @@ final class SharedRateLimit {
   boolean allowsBytes(Sender sender, int byteCount) {
     double debtBytes = getDebtBytes(sender);
     if (debtBytes == 0 && debts.size() >= MAX_DEBTOR_COUNT) {
-      return false;
+      return isTotalWithinBounds();
     }
     // A first delay is too short if other senders have joined since, hence one more such append.
     return debtBytes + byteCount <= GRACE_BYTES
         || (debtBytes <= IN_FLIGHT_BYTES + byteCount + IN_FLIGHT_SECONDS * getShareBytesPerSecond()
-            && totalDebtBytes <= MAX_TOTAL_DEBT_BYTES + MAX_TOTAL_DEBT_SECONDS * bytesPerSecond);
+            && isTotalWithinBounds());
   }
 
   void chargeBytes(Sender sender, int byteCount) {
     double owedBytes = byteCount - creditBytes;
     creditBytes = Math.max(0, -owedBytes);
     if (owedBytes > 0) {
-      var debt = new Debt(sender, repaidBytes + getDebtBytes(sender) + owedBytes, nextSequence++);
-      Debt previous = debtsBySender.put(sender, debt);
-      if (previous != null) {
-        debts.remove(previous);
+      while (debts.size() >= MAX_DEBTOR_COUNT && !debtsBySender.containsKey(sender)) {
+        poolSmallestDebt();
       }
-      debts.add(debt);
+      addDebt(sender, owedBytes);
       totalDebtBytes += owedBytes;
     }
   }
@@ -110,6 +113,31 @@ final class SharedRateLimit {
   double computeDelaySeconds(Sender sender) {
     double excessBytes = Math.max(0, getDebtBytes(sender) - GRACE_BYTES);
     return Math.min(excessBytes / getShareBytesPerSecond(), totalDebtBytes / bytesPerSecond);
+  }
+
+  private boolean isTotalWithinBounds() {
+    return totalDebtBytes <= MAX_TOTAL_DEBT_BYTES + MAX_TOTAL_DEBT_SECONDS * bytesPerSecond;
+  }
+
+  private void addDebt(Sender sender, double byteCount) {
+    var debt = new Debt(sender, repaidBytes + getDebtBytes(sender) + byteCount, nextSequence++);
+    Debt previous = debtsBySender.put(sender, debt);
+    if (previous != null) {
+      debts.remove(previous);
+    }
+    debts.add(debt);
+  }
+
+  /** Its sender starts again without a debt, and the total stays. */
+  private void poolSmallestDebt() {
+    Debt smallest =
+        debts.stream()
+            .filter(debt -> !debt.sender().equals(POOLED_SENDER))
+            .findFirst()
+            .orElseThrow();
+    debts.remove(smallest);
+    debtsBySender.remove(smallest.sender());
+    addDebt(POOLED_SENDER, smallest.endBytes() - repaidBytes);
   }
 
   private double getShareBytesPerSecond() {

@@ -74,6 +74,18 @@ final class SharedRateLimitTest {
   }
 
   @Test
+  void refusesNoLightSenderOfALargeFleetUntilTheTotalIsExceeded() {
+    limit.chargeBytes(HEAVY, 100_000);
+    int entryBytes = 250;
+
+    long totalBytes = (long) entryBytes * chargeNewClientIds("truck-", entryBytes) + 100_000;
+
+    long maxBytes = SharedRateLimit.MAX_TOTAL_DEBT_BYTES + 10L * RATE;
+    assertThat(totalBytes).isBetween(maxBytes, maxBytes + RATE + entryBytes);
+    assertThat(limit.computeDelaySeconds(HEAVY)).isPositive();
+  }
+
+  @Test
   void repaysADebtAtARaisedRate() {
     limit.chargeBytes(HEAVY, 11 * RATE + SharedRateLimit.GRACE_BYTES);
     assertThat(limit.computeDelaySeconds(HEAVY)).isEqualTo(10);
