@@ -10,14 +10,17 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.Destination;
 import io.chainlog.client.LogName;
 import io.chainlog.client.NewEntry;
+import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.launcher.LocalCluster;
 import io.chainlog.launcher.LocalProcess;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.TopicNames;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaSocket;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +31,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
@@ -172,10 +176,75 @@ final class KafkaReadIT {
     }
   }
 
+  /**
+   * Each response is sent at once, as if another partition had records. The consumer's pause
+   * outlasts the retention of a read's result.
+   */
+  @Test
+  void servesArchivedRecordsToAConsumerThatFetchesRarely() throws Exception {
+    trimToArchive();
+
+    try (var socket = openSocket()) {
+      List<Long> offsets = listOffsets(fetchRecords(socket, 0, 0, 1 << 20));
+      // The first read may still run at the second fetch.
+      for (int retryCount = 0; retryCount < 2 && offsets.isEmpty(); retryCount++) {
+        Thread.sleep(Duration.ofSeconds(9));
+        offsets = listOffsets(fetchRecords(socket, 0, 0, 1 << 20));
+      }
+
+      assertThat(offsets).startsWith(0L);
+    }
+  }
+
+  @Test
+  void respondsWithoutThePartitionOfAnUnreadableSnapshot() throws Exception {
+    startCluster("production", /* nodeCount= */ 2, /* gatewayCount= */ 0);
+    createTopic(COMPACTION);
+    List.of("a", "b", "b").forEach(key -> appendValue(key).join());
+    createWait("the trim").until(() -> findLog(LOG.topic()).startOffset() >= 2);
+    LocalProcess leader = cluster.getProcess(findLog(LOG.topic()).members().getFirst().node());
+    LocalProcess snapshotHolder =
+        cluster.getProcess(
+            findLog(TopicNames.formatSnapshotTopic(LOG.topic())).members().getFirst().node());
+    assertThat(snapshotHolder).isNotSameAs(leader);
+    snapshotHolder.pauseProcess();
+
+    try (var socket = new KafkaSocket(cluster.getKafkaAddress(leader))) {
+      // A response that waits for the read has that read's error.
+      assertThat(fetchRecords(socket, 0, 0, 1 << 20).sizeInBytes()).isZero();
+
+      snapshotHolder.resumeProcess();
+      createWait("the compacted records")
+          .until(
+              () -> listOffsets(fetchRecords(socket, 0, 1, 1 << 20)),
+              offsets -> offsets.contains(0L));
+    }
+  }
+
+  private LogStatus findLog(String topic) {
+    return cluster.fetchStatus().logs().stream()
+        .filter(log -> log.topic().equals(topic))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void trimToArchive() throws IOException {
+    startCluster("production", 0);
+    createTopic("");
+    appendEntries(10);
+    archiveLog(directory.resolve("archive").toUri().toString());
+    cli.runCommand("log trim --topic parcels --log 0 --before 9 --yes").assertSuccess();
+    createWait("the trim").until(() -> findLog(LOG.topic()).startOffset() == 9);
+  }
+
   private void startCluster(String name, int gatewayCount) {
+    startCluster(name, /* nodeCount= */ 1, gatewayCount);
+  }
+
+  private void startCluster(String name, int nodeCount, int gatewayCount) {
     cluster =
         LocalCluster.startCluster(
-            Clusters.createOptions(directory.resolve(name), 1, 0)
+            Clusters.createOptions(directory.resolve(name), nodeCount, 0)
                 .setControllerCount(1)
                 .setGatewayCount(gatewayCount)
                 .setServesKafka(true)

@@ -322,6 +322,15 @@ public final class ClusterView {
         : chain.trimOffset();
   }
 
+  /** Returns the offset below which the nodes may serve entries from the archive. */
+  public long findArchivedEndOffset(LogName log) {
+    TopicDescriptor topic = topics.get(log.topic());
+    ChainConfiguration chain = findChain(log);
+    return topic != null && chain != null && ArchiveReference.isServed(topic)
+        ? chain.trimOffset()
+        : 0;
+  }
+
   /**
    * Returns the lowest offset at which the log has resumed after {@code chainEpoch} without its
    * end, or {@link Long#MAX_VALUE}.

@@ -12,6 +12,7 @@ import io.chainlog.kafka.server.Results;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -31,6 +32,9 @@ public final class Fetch {
 
   /** The size at which a node ends a read. */
   static final int READ_BYTES = 1 << 20;
+
+  /** A read that takes longer, as of a snapshot whose log is down, delays no other partition. */
+  private static final int READ_TIMEOUT_MS = 1000;
 
   /** A request with a large minimum size reads its entries again at most this often. */
   private static final int REREAD_INTERVAL_MS = 50;
@@ -65,11 +69,13 @@ public final class Fetch {
         System.nanoTime()
             + TimeUnit.MILLISECONDS.toNanos(Math.min(request.maxWaitMs(), MAX_WAIT_MS));
     client = cluster.getClient();
+    AwaitedReads awaitedReads = AwaitedReads.getInstance(exchange.getChannel());
     for (FetchRequestData.FetchTopic topic : request.topics()) {
       for (FetchRequestData.FetchPartition partition : topic.partitions()) {
         exchange.checkFirstMention(new LogName(topic.topic(), partition.partition()));
         partitions.add(
-            new PartitionFetch(client, retainedReads, topic.topic(), partition, request.rackId()));
+            new PartitionFetch(
+                client, retainedReads, awaitedReads, topic.topic(), partition, request.rackId()));
       }
     }
   }
@@ -82,7 +88,7 @@ public final class Fetch {
   }
 
   private CompletableFuture<FetchResponseData> readAndRespond() {
-    partitions.forEach(PartitionFetch::startArchiveRead);
+    partitions.forEach(PartitionFetch::startBackgroundRead);
     return readPartitions(partitions.stream().filter(PartitionFetch::hasUnreadEntries).toList(), 0)
         .thenCompose(this::respondOrWait);
   }
@@ -111,13 +117,20 @@ public final class Fetch {
       admitGroup.run();
     }
     return admission
-        .thenCompose(_ -> Results.mapAll(group, PartitionFetch::readEntries))
+        .thenCompose(_ -> readGroup(group))
         .thenComposeAsync(
             results ->
                 readPartitions(
                     unread.subList(group.size(), unread.size()),
                     addEntries(group, results, recordBytes)),
             cluster.loop());
+  }
+
+  private CompletableFuture<List<Optional<RetainedReads.Read>>> readGroup(
+      List<PartitionFetch> group) {
+    CompletableFuture<Boolean> timeout = cluster.startTimer(READ_TIMEOUT_MS);
+    return Results.mapAll(group, partition -> partition.readEntries(timeout))
+        .whenComplete((_, _) -> timeout.complete(false));
   }
 
   private static List<PartitionFetch> selectGroup(List<PartitionFetch> unread, int freeBytes) {
@@ -131,11 +144,15 @@ public final class Fetch {
   }
 
   private int addEntries(
-      List<PartitionFetch> group, List<RetainedReads.Read> results, int previousBytes) {
+      List<PartitionFetch> group, List<Optional<RetainedReads.Read>> results, int previousBytes) {
     int recordBytes = previousBytes;
     for (int index = 0; index < group.size(); index++) {
       PartitionFetch partition = group.get(index);
-      List<LogEntry> entries = results.get(index).entries();
+      RetainedReads.Read read = results.get(index).orElse(null);
+      if (read == null) {
+        continue;
+      }
+      List<LogEntry> entries = read.entries();
       // Only the first record of a response may exceed its limit.
       if (recordBytes >= maxBytes
           || (recordBytes > 0
@@ -144,9 +161,7 @@ public final class Fetch {
         recordBytes = Math.max(recordBytes, maxBytes);
       } else {
         partition.addEntries(
-            results.get(index),
-            maxBytes - recordBytes,
-            exchange.getClientId().contains(REQUEST_IDS_MARKER));
+            read, maxBytes - recordBytes, exchange.getClientId().contains(REQUEST_IDS_MARKER));
         recordBytes += partition.getRecordBytes();
       }
       partition.readAhead(entries);
@@ -165,7 +180,7 @@ public final class Fetch {
                 partition ->
                     partition.hasFailed()
                         || partition.isRedirected()
-                        || partition.hasArchiveResult()
+                        || partition.hasSlowResult()
                         || partition.hasUnreadEntries())) {
       return createResponse();
     }

@@ -11,7 +11,6 @@ import io.chainlog.client.Subscription;
 import io.chainlog.client.core.ChangeListener;
 import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.TopicDescriptor;
-import io.chainlog.cluster.archive.ArchiveReference;
 import io.chainlog.kafka.cluster.Broker;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.cluster.LeaderEpochs;
@@ -26,6 +25,7 @@ import io.chainlog.transport.security.Permissions;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -44,6 +44,7 @@ final class PartitionFetch {
 
   private final ChainlogClient client;
   private final RetainedReads retainedReads;
+  private final AwaitedReads awaitedReads;
   private final LogName log;
   private final FetchPartition request;
   private final String clientRack;
@@ -57,11 +58,17 @@ final class PartitionFetch {
   /** The nodes may have trimmed the offsets below this, and then serve them from the archive. */
   private long trimOffset;
 
-  /** The read at an offset below {@code trimOffset}. */
-  private @Nullable CompletableFuture<Read> archiveRead;
+  /** Whether the response waits for no read: one of the archive, or one that has been late. */
+  private boolean readsInBackground;
 
-  /** Whether the response has the result of an {@code archiveRead}. */
-  private boolean hasArchiveResult;
+  /** Null with {@code readsInBackground} if too many reads exist. */
+  private @Nullable CompletableFuture<Read> backgroundRead;
+
+  /** Whether this consumer's last read at {@code nextOffset} has succeeded and expired. */
+  private boolean hasMissedResult;
+
+  /** Whether the response has the result of an archive's read or of a late one. */
+  private boolean hasSlowResult;
 
   /** The end of the entries that {@link #watchLog} has seen. */
   private volatile long deliveredEndOffset;
@@ -72,11 +79,13 @@ final class PartitionFetch {
   PartitionFetch(
       ChainlogClient client,
       RetainedReads retainedReads,
+      AwaitedReads awaitedReads,
       String topic,
       FetchPartition request,
       String clientRack) {
     this.clientRack = clientRack;
     this.retainedReads = retainedReads;
+    this.awaitedReads = awaitedReads;
     this.client = client;
     this.log = new LogName(topic, request.partition());
     this.request = request;
@@ -119,25 +128,37 @@ final class PartitionFetch {
     return response.preferredReadReplica() >= 0;
   }
 
-  /** An archived entry counts only once it has arrived. */
+  /** The entries of a background read count only once they have arrived. */
   boolean hasUnreadEntries() {
     return !hasFailed()
         && !isRedirected()
         && nextOffset < response.highWatermark()
-        && (nextOffset >= trimOffset || (archiveRead != null && archiveRead.isDone()));
+        && (!readsInBackground || (backgroundRead != null && backgroundRead.isDone()));
   }
 
   /** Such entries are not read again for a larger response, because that read may be too late. */
-  boolean hasArchiveResult() {
-    return hasArchiveResult;
+  boolean hasSlowResult() {
+    return hasSlowResult;
   }
 
   /** Runs on the gateway's loop. */
-  void startArchiveRead() {
-    archiveRead =
-        hasFailed() || isRedirected() || nextOffset >= trimOffset
-            ? null
-            : retainedReads.startRead(getPosition(), this::sendRead);
+  void startBackgroundRead() {
+    AwaitedReads.AwaitedRead awaited = awaitedReads.findRead(log, getPosition());
+    boolean isRetained = retainedReads.findRead(getPosition()) != null;
+    hasMissedResult = awaited != null && !isRetained && awaited.isSuccessful().getNow(false);
+    readsInBackground = awaited == null ? nextOffset < trimOffset : isRetained;
+    backgroundRead = null;
+    if (readsInBackground && !hasFailed() && !isRedirected()) {
+      retainRead(this::sendRead);
+    }
+  }
+
+  private void retainRead(Supplier<CompletableFuture<Read>> reader) {
+    backgroundRead = retainedReads.startRead(getPosition(), reader);
+    if (backgroundRead != null) {
+      readsInBackground = true;
+      awaitedReads.addRead(log, getPosition(), backgroundRead);
+    }
   }
 
   int getRecordBytes() {
@@ -160,8 +181,7 @@ final class PartitionFetch {
               firstOffset = topic.getFirstOffset();
               ChainConfiguration chain = exchange.getView().findChain(log);
               epoch = chain == null ? 0 : chain.epoch();
-              trimOffset =
-                  chain != null && ArchiveReference.isServed(topic) ? chain.trimOffset() : 0;
+              trimOffset = exchange.getView().findArchivedEndOffset(log);
               localAddress = exchange.getView().findLocalSource(topic, log.index());
               exchange.getView().checkLeaderEpoch(log, request.currentLeaderEpoch());
               CompletableFuture<LogRange> range =
@@ -211,29 +231,44 @@ final class PartitionFetch {
     return topic;
   }
 
-  /** Returns what {@link #addEntries} takes, which has no entries after a failure. */
-  CompletableFuture<Read> readEntries() {
-    return (archiveRead != null ? archiveRead : takeReadAhead())
+  /**
+   * Returns what {@link #addEntries} takes, which has no entries after a failure. A read that
+   * outlasts {@code timeout} continues in the background, and the result is empty.
+   *
+   * @param timeout completes on the gateway's loop if this read is unfinished
+   */
+  CompletableFuture<Optional<Read>> readEntries(CompletableFuture<Boolean> timeout) {
+    CompletableFuture<Read> read = backgroundRead != null ? backgroundRead : takeReadAhead();
+    return CompletableFuture.anyOf(read, timeout)
+        .thenCompose(
+            _ -> {
+              if (!read.isDone() && !hasMissedResult) {
+                retainRead(() -> read);
+                if (backgroundRead != null) {
+                  return CompletableFuture.completedFuture(Optional.<Read>empty());
+                }
+              }
+              return read.thenApply(result -> Optional.of(limitToHighWatermark(result)));
+            })
         .exceptionallyCompose(
-            failure -> recordFailure(failure).thenApply(_ -> new Read(nextOffset, List.of())));
+            failure ->
+                recordFailure(failure)
+                    .thenApply(_ -> Optional.of(new Read(nextOffset, List.of()))));
   }
 
   private CompletableFuture<Read> takeReadAhead() {
     CompletableFuture<Read> read = retainedReads.takeRead(getPosition());
-    if (read == null || read.isCompletedExceptionally()) {
-      return sendRead();
-    }
-    // Another consumer's read may have started after this fetch's query of the range.
+    return read == null || read.isCompletedExceptionally() ? sendRead() : read;
+  }
+
+  /** Another consumer's read may have started after this fetch's query of the range. */
+  private Read limitToHighWatermark(Read read) {
     long endOffset = response.highWatermark();
-    return read.thenApply(
-        result ->
-            new Read(
-                Math.min(result.fromOffset(), endOffset),
-                result.entries().isEmpty() || result.entries().getLast().getOffset() < endOffset
-                    ? result.entries()
-                    : result.entries().stream()
-                        .takeWhile(entry -> entry.getOffset() < endOffset)
-                        .toList()));
+    return new Read(
+        Math.min(read.fromOffset(), endOffset),
+        read.entries().isEmpty() || read.entries().getLast().getOffset() < endOffset
+            ? read.entries()
+            : read.entries().stream().takeWhile(entry -> entry.getOffset() < endOffset).toList());
   }
 
   private RetainedReads.Position getPosition() {
@@ -261,6 +296,10 @@ final class PartitionFetch {
         2 * unused.size() > entries.size()
             ? () -> CompletableFuture.completedFuture(rest)
             : this::sendRead);
+    CompletableFuture<Read> read = retainedReads.findRead(getPosition());
+    if (read != null && nextOffset < trimOffset) {
+      awaitedReads.addRead(log, getPosition(), read);
+    }
   }
 
   private CompletableFuture<Read> sendRead() {
@@ -299,10 +338,11 @@ final class PartitionFetch {
   }
 
   void addEntries(Read read, int maxBytes, boolean addsRequestIds) {
-    if (archiveRead != null) {
+    hasSlowResult = backgroundRead != null || hasMissedResult || nextOffset < trimOffset;
+    awaitedReads.removeRead(log);
+    if (backgroundRead != null) {
       var _ = retainedReads.takeRead(getPosition());
-      archiveRead = null;
-      hasArchiveResult = true;
+      backgroundRead = null;
     }
     List<LogEntry> entries = read.entries();
     nextOffset = read.fromOffset();
@@ -332,15 +372,15 @@ final class PartitionFetch {
   }
 
   /**
-   * Completes {@code change} when the log has a further entry, or the subscription or the read of
-   * the archive ends.
+   * Completes {@code change} when the log has a further entry, or the subscription or the
+   * background read ends.
    */
   Optional<Subscription> watchLog(CompletableFuture<Boolean> change) {
-    if (nextOffset >= trimOffset) {
+    if (!readsInBackground) {
       return Optional.of(subscribeToLog(change));
     }
-    if (archiveRead != null) {
-      var _ = archiveRead.whenComplete((_, _) -> change.complete(false));
+    if (backgroundRead != null) {
+      var _ = backgroundRead.whenComplete((_, _) -> change.complete(false));
     }
     return Optional.empty();
   }

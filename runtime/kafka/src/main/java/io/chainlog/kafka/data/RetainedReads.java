@@ -12,9 +12,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads that outlive the fetch that started them. Those of archived offsets do so that a slow or
- * failed store delays no other partition. The others are ready when a consumer that is behind sends
- * its next fetch. Only the gateway's loop uses it.
+ * Reads that outlive the fetch that started them. Those of archived offsets and late ones do so
+ * that a slow or failed store or log delays no other partition. The others are ready when a
+ * consumer that is behind sends its next fetch. Only the gateway's loop uses it.
  */
 public final class RetainedReads {
   /** A result waits this long for its consumer's next fetch. */
@@ -66,6 +66,10 @@ public final class RetainedReads {
     if (reads.size() < maxReadCount / 2) {
       var _ = startRead(position, reader);
     }
+  }
+
+  @Nullable CompletableFuture<Read> findRead(Position position) {
+    return reads.get(position);
   }
 
   /** Removes and returns the read at {@code position}. */

@@ -1,0 +1,49 @@
+package io.chainlog.kafka.data;
+
+import io.chainlog.client.LogName;
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link RetainedReads} for which one connection's fetches have not waited, at most one for
+ * each log. If such a result expires before the next fetch, that fetch must wait for its own read,
+ * or a slow consumer would never get these entries. Confined to the gateway's loop.
+ */
+final class AwaitedReads {
+  private static final AttributeKey<AwaitedReads> KEY = AttributeKey.valueOf("awaitedReads");
+
+  /** {@code isSuccessful} does not keep the entries. */
+  record AwaitedRead(RetainedReads.Position position, CompletableFuture<Boolean> isSuccessful) {}
+
+  private final Map<LogName, AwaitedRead> readsByLog = new HashMap<>();
+
+  private AwaitedReads() {}
+
+  static AwaitedReads getInstance(Channel channel) {
+    if (!channel.hasAttr(KEY)) {
+      channel.attr(KEY).set(new AwaitedReads());
+    }
+    return channel.attr(KEY).get();
+  }
+
+  void addRead(
+      LogName log, RetainedReads.Position position, CompletableFuture<RetainedReads.Read> read) {
+    AwaitedRead previous = findRead(log, position);
+    if (previous == null || previous.isSuccessful().isDone()) {
+      readsByLog.put(log, new AwaitedRead(position, read.handle((_, failure) -> failure == null)));
+    }
+  }
+
+  @Nullable AwaitedRead findRead(LogName log, RetainedReads.Position position) {
+    AwaitedRead read = readsByLog.get(log);
+    return read != null && read.position().equals(position) ? read : null;
+  }
+
+  void removeRead(LogName log) {
+    readsByLog.remove(log);
+  }
+}
