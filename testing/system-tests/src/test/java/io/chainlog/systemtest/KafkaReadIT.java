@@ -19,6 +19,7 @@ import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaSocket;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,9 +30,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
@@ -197,6 +202,42 @@ final class KafkaReadIT {
   }
 
   @Test
+  void continuesASlowTimeSearchForAClientThatDoesNotRetry() throws Exception {
+    trimToArchive();
+    Path logs = directory.resolve("archive/topics");
+    Path movedLogs = Files.move(logs, directory.resolve("moved"));
+    // A read through a link to itself fails with an I/O error.
+    Files.createSymbolicLink(logs, logs);
+    var partition = new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(1);
+    var search =
+        new ListOffsetsRequestData()
+            .setTopics(
+                List.of(
+                    new ListOffsetsRequestData.ListOffsetsTopic()
+                        .setName(LOG.topic())
+                        .setPartitions(List.of(partition))));
+
+    try (var librdkafka = openSocket();
+        var other = openSocket()) {
+      librdkafka.callApi(
+          new ApiVersionsRequestData()
+              .setClientSoftwareName("librdkafka")
+              .setClientSoftwareVersion("2.13.2"),
+          3,
+          new ApiVersionsResponseData());
+      librdkafka.sendRequest(search, 1);
+      other.sendRequest(search, 1);
+      assertThat(readSearchResult(other).errorCode()).isNotZero();
+      Files.delete(logs);
+      Files.move(movedLogs, logs);
+
+      assertThat(readSearchResult(librdkafka))
+          .returns((short) 0, ListOffsetsPartitionResponse::errorCode)
+          .returns(0L, ListOffsetsPartitionResponse::offset);
+    }
+  }
+
+  @Test
   void respondsWithoutThePartitionOfAnUnreadableSnapshot() throws Exception {
     startCluster("production", /* nodeCount= */ 2, /* gatewayCount= */ 0);
     createTopic(COMPACTION);
@@ -235,6 +276,16 @@ final class KafkaReadIT {
     archiveLog(directory.resolve("archive").toUri().toString());
     cli.runCommand("log trim --topic parcels --log 0 --before 9 --yes").assertSuccess();
     createWait("the trim").until(() -> findLog(LOG.topic()).startOffset() == 9);
+  }
+
+  private static ListOffsetsPartitionResponse readSearchResult(KafkaSocket socket)
+      throws IOException {
+    return socket
+        .readResponse(1, new ListOffsetsResponseData())
+        .topics()
+        .getFirst()
+        .partitions()
+        .getFirst();
   }
 
   private void startCluster(String name, int gatewayCount) {

@@ -92,8 +92,7 @@ public final class ListOffsetsApi {
     if (scannedOffsets.size() > MAX_SCAN_COUNT) {
       scannedOffsets.pollFirstEntry();
     }
-    return new TimeSearch(
-            cluster.getClient(), log, timestampMs, scannedOffset, exchange.getChannel()::isActive)
+    return new TimeSearch(cluster, exchange, log, timestampMs, scannedOffset)
         .findFirstRecord(exchange.getView().storesProducerTimestamps(), deletedEndOffset)
         .thenApplyAsync(
             response -> {

@@ -5,46 +5,58 @@ import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogEntry;
 import io.chainlog.client.LogName;
 import io.chainlog.client.LogRange;
+import io.chainlog.kafka.cluster.ClusterAccess;
+import io.chainlog.kafka.server.KafkaExchange;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LostEndMessage;
 import io.chainlog.protocol.LostRangeMessage;
+import io.netty.channel.Channel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Finds the first record whose Kafka timestamp is at or after a time. The node's index gives an
  * offset below which there is none, and the search scans from there. After a backfill that can take
- * longer than a request may, so the request fails, and its retry continues the scan.
+ * longer than a request may, so the request fails, and its retry continues the scan. For a client
+ * that does not retry, the search goes on until that client disconnects at its own timeout.
  */
 final class TimeSearch {
   /** Below the request timeout of Java's client, which then retries. */
   private static final long SCAN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+  /** The highest {@code socket.timeout.ms} of librdkafka. */
+  private static final long UNRETRIED_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   private static final int MAX_ENTRIES_PER_READ = 10_000;
 
+  private final ClusterAccess cluster;
   private final ChainlogClient client;
   private final LogName log;
   private final long timestampMs;
 
   private final AtomicLong scannedOffset;
-  private final BooleanSupplier isConnected;
-  private final long deadlineNanos = System.nanoTime() + SCAN_TIMEOUT_NANOS;
+  private final Channel channel;
+  private final boolean isRetriedByClient;
+  private final long deadlineNanos;
 
   /** No record below {@code scannedOffset} matches. The search raises it. */
   TimeSearch(
-      ChainlogClient client,
+      ClusterAccess cluster,
+      KafkaExchange exchange,
       LogName log,
       long timestampMs,
-      AtomicLong scannedOffset,
-      BooleanSupplier isConnected) {
+      AtomicLong scannedOffset) {
     this.scannedOffset = scannedOffset;
-    this.isConnected = isConnected;
-    this.client = client;
+    this.cluster = cluster;
+    client = cluster.getClient();
+    channel = exchange.getChannel();
+    isRetriedByClient = exchange.getProfile().retriesTimeSearches();
+    deadlineNanos =
+        System.nanoTime() + (isRetriedByClient ? SCAN_TIMEOUT_NANOS : UNRETRIED_TIMEOUT_NANOS);
     this.log = log;
     this.timestampMs = timestampMs;
   }
@@ -61,13 +73,28 @@ final class TimeSearch {
                     ? client.getOffsetRange(log).thenApply(LogRange::startOffset)
                     : CompletableFuture.failedFuture(failure))
         .thenCompose(
-            offset -> scanRecords(Math.max(Math.max(offset, minOffset), scannedOffset.get())));
+            offset -> scanRecords(Math.max(Math.max(offset, minOffset), scannedOffset.get())))
+        .exceptionallyCompose(
+            failure -> {
+              ErrorCode code = ChainlogException.findErrorCode(failure);
+              if (isRetriedByClient || code == null || !code.isRetryable() || hasExpired()) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              // A log that answers is only slow, as when many searches wait for its archive.
+              return cluster
+                  .applyRangeTimeout(client.getOffsetRange(log))
+                  .thenCompose(_ -> findFirstRecord(hasProducerTimestamps, minOffset));
+            });
+  }
+
+  private boolean hasExpired() {
+    return System.nanoTime() - deadlineNanos > 0 || !channel.isActive();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose takes the nested future.
   private CompletableFuture<ListOffsetsPartitionResponse> scanRecords(long offset) {
     scannedOffset.accumulateAndGet(offset, Math::max);
-    if (System.nanoTime() - deadlineNanos > 0 || !isConnected.getAsBoolean()) {
+    if (hasExpired()) {
       return CompletableFuture.failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception());
     }
     return client

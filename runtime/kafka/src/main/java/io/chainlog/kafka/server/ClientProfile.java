@@ -83,8 +83,7 @@ public final class ClientProfile {
 
   /** kafka-python fails the batch after DUPLICATE_SEQUENCE_NUMBER, and reuses its sequence. */
   public boolean acceptsDuplicateSequenceError(short produceVersion) {
-    return !softwareName.equals("kafka-python")
-        && (hasNegotiatedVersions() || produceVersion <= KAFKA_JS_PRODUCE_VERSION);
+    return !mayBeKafkaPython(produceVersion);
   }
 
   /**
@@ -100,7 +99,12 @@ public final class ClientProfile {
    * names.
    */
   public boolean limitsCommitRetries() {
-    return !softwareName.isEmpty() && !isJava() && !softwareName.equals("kafka-python");
+    return mayBeLibrdkafka();
+  }
+
+  /** librdkafka fails a search by time at the first error of any partition. */
+  public boolean retriesTimeSearches() {
+    return !mayBeLibrdkafka();
   }
 
   /**
@@ -129,6 +133,15 @@ public final class ClientProfile {
 
   private boolean mayBeKafkaJs() {
     return apiVersionsVersion == KAFKA_JS_API_VERSIONS_VERSION || !hasNegotiatedVersions();
+  }
+
+  private boolean mayBeLibrdkafka() {
+    return !softwareName.isEmpty() && !isJava() && !softwareName.equals("kafka-python");
+  }
+
+  private boolean mayBeKafkaPython(short produceVersion) {
+    return softwareName.equals("kafka-python")
+        || (!hasNegotiatedVersions() && produceVersion > KAFKA_JS_PRODUCE_VERSION);
   }
 
   private boolean isJava() {
