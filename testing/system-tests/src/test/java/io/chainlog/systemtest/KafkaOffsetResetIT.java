@@ -218,6 +218,30 @@ final class KafkaOffsetResetIT {
     }
   }
 
+  /** The save of offset 6 verifies the earlier one, which is archived. */
+  @ParameterizedTest
+  @ValueSource(longs = {5, 6})
+  void storesAMembersCommitWithoutAnEpochWhileTheStoreIsUnavailable(long offset)
+      throws IOException {
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
+      for (Path object : commitArchivedOffset(socket)) {
+        Files.delete(object);
+        Files.createSymbolicLink(object, object);
+      }
+      JoinGroupResponseData member = socket.joinGroup(GROUP_ID, "", 300_000);
+      assertThat(socket.syncGroup(GROUP_ID, member, new Assignment(List.of())).errorCode())
+          .isZero();
+
+      assertThat(
+              sendCommit(
+                  socket,
+                  createCommit(offset, -1)
+                      .setMemberId(member.memberId())
+                      .setGenerationIdOrMemberEpoch(member.generationId())))
+          .isEqualTo(Errors.NONE);
+    }
+  }
+
   /** Commits offset 4, trims the log before offset 5, and returns the objects with its entries. */
   private List<Path> commitArchivedOffset(KafkaSocket socket) throws IOException {
     Cli cli = Cli.createCli(cluster);
@@ -301,12 +325,20 @@ final class KafkaOffsetResetIT {
 
   private static Errors sendCommit(KafkaSocket socket, long offset, int leaderEpoch)
       throws IOException {
+    return sendCommit(socket, createCommit(offset, leaderEpoch));
+  }
+
+  private static OffsetCommitRequestData createCommit(long offset, int leaderEpoch) {
     var partition =
         new OffsetCommitRequestPartition()
             .setCommittedOffset(offset)
             .setCommittedLeaderEpoch(leaderEpoch);
     var topic = new OffsetCommitRequestTopic().setName(TOPIC).setPartitions(List.of(partition));
-    var request = new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(topic));
+    return new OffsetCommitRequestData().setGroupId(GROUP_ID).setTopics(List.of(topic));
+  }
+
+  private static Errors sendCommit(KafkaSocket socket, OffsetCommitRequestData request)
+      throws IOException {
     return Errors.forCode(
         socket
             .callApi(request, 6, new OffsetCommitResponseData())

@@ -28,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,9 @@ final class GroupStore {
 
     /** A load waits for it, so a new owner sees its predecessor's commit. */
     @Nullable Commit lastCommit;
+
+    /** The last offset that was loaded or saved, which the next save verifies. */
+    volatile long seenOffset;
 
     LogOffsets(ChainlogClient client, CheckpointId id, int logId) {
       this.id = id;
@@ -208,7 +212,14 @@ final class GroupStore {
           if (Objects.equals(offsets.lastCommit, last)) {
             offsets.lastCommit = null;
           }
-          return offsets.checkpoints.loadRecord(offsets.id);
+          return offsets
+              .checkpoints
+              .loadRecord(offsets.id)
+              .thenApply(
+                  record -> {
+                    offsets.seenOffset = record.map(seen -> seen.position().offset()).orElse(0L);
+                    return record;
+                  });
         });
   }
 
@@ -345,7 +356,8 @@ final class GroupStore {
    */
   private CompletableFuture<Void> verifyAndSave(
       LogOffsets offsets, CommittedOffset value, boolean isMember) {
-    CompletableFuture<Void> check = checkEpoch(offsets, value);
+    CompletableFuture<Void> check =
+        checkEpoch(offsets, value).thenCompose(_ -> probeArchive(offsets, value));
     CompletableFuture<Boolean> timeout = cluster.startTimer(getVerificationTimeoutMs());
     var _ = check.whenComplete((_, _) -> timeout.complete(false));
     return timeout
@@ -358,7 +370,26 @@ final class GroupStore {
             maxEpoch ->
                 maxEpoch > 0 && !check.isDone()
                     ? saveOffset(offsets, value, maxEpoch)
-                    : check.thenCompose(_ -> saveOffset(offsets, value, 0)));
+                    : check.thenCompose(_ -> saveOffset(offsets, value, 0)))
+        .thenRun(() -> offsets.seenOffset = value.offset());
+  }
+
+  /** Ends once the archive has answered the reads that a verified save needs. */
+  private CompletableFuture<Void> probeArchive(LogOffsets offsets, CommittedOffset value) {
+    LogName log = offsets.id.log();
+    return cluster
+        .getView()
+        .thenCompose(
+            view -> {
+              long endOffset = view.findArchivedEndOffset(log);
+              return Results.mapAll(
+                  Stream.of(value.offset(), offsets.seenOffset)
+                      .filter(offset -> offset > 0 && offset <= endOffset)
+                      .toList(),
+                  // The save reports a failure.
+                  offset -> client.findEntry(log, offset - 1).handle((_, _) -> offset));
+            })
+        .thenRun(() -> {});
   }
 
   /**
