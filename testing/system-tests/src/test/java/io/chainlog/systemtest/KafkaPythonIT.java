@@ -36,6 +36,23 @@ final class KafkaPythonIT {
         .endsWith("third");
   }
 
+  @Test
+  void continuesAboveAQuota() throws Exception {
+    try (LocalCluster cluster = startCluster()) {
+      Cli cli = Cli.createCli(cluster);
+      cli.runCommand("quota set topic default 20kB").assertSuccess();
+      Process producer = startProducer(cluster, "600000");
+      try {
+        for (int index = 0; index < 5; index++) {
+          sendValue(producer, "x".repeat(30_000) + index, index + ": acknowledged");
+        }
+      } finally {
+        producer.destroyForcibly().waitFor();
+      }
+      assertThat(cli.runCommand("read --log 0").getLines()).hasSize(5);
+    }
+  }
+
   /**
    * Below 2.4 it sends no ApiVersions, and the same Produce version and batch header as kafkajs.
    */

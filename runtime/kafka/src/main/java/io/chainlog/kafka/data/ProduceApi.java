@@ -151,8 +151,11 @@ public final class ProduceApi {
                     .sum());
     return topics.thenApply(
         results -> {
-          var response =
-              new ProduceResponseData().setThrottleTimeMs(exchange.getSender().getThrottleMs());
+          var response = new ProduceResponseData();
+          // The connection delays the next request of every client.
+          if (exchange.getProfile().resumesAfterThrottle(exchange.getVersion())) {
+            response.setThrottleTimeMs(exchange.getSender().getThrottleMs());
+          }
           response.responses().addAll(results);
           return response;
         });

@@ -86,6 +86,11 @@ public final class ClientProfile {
     return !mayBeKafkaPython(produceVersion);
   }
 
+  /** After a positive {@code throttle_time_ms}, kafka-python sleeps until its delivery timeout. */
+  public boolean resumesAfterThrottle(short produceVersion) {
+    return !mayBeKafkaPython(produceVersion);
+  }
+
   /**
    * Returns whether the client takes a base offset of -1, and only that, as unknown. Java's
    * releases before 2.4 send version 1 or 2 of ApiVersions, which librdkafka skips.
