@@ -176,6 +176,7 @@ public final class KafkaGateway implements AutoCloseable {
   private void addTopicApis(ApiTable apis, TopicAdmin admin) {
     var topics = new TopicApis(admin);
     var metadata = new MetadataApi(cluster);
+    metadata.watchBrokers();
     // librdkafka accepts fewer partitions of a re-created topic only with the ids of version 10.
     apis.addApi(ApiKeys.METADATA, 0, 12, MetadataRequestData.class, metadata::describeCluster);
     apis.addApi(

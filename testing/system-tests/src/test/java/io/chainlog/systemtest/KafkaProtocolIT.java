@@ -778,6 +778,37 @@ final class KafkaProtocolIT {
   }
 
   @Test
+  void keepsAFailedBrokerInTheMetadataOfLibrdkafkasConsumers() throws Exception {
+    startCluster(3, 1);
+    socket = openNamedSocket(0, "librdkafka");
+    var producerRequest =
+        new MetadataRequestData()
+            .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(topic)));
+    MetadataRequestData consumerRequest =
+        producerRequest.duplicate().setAllowAutoTopicCreation(false);
+    Clusters.createWait("all brokers").until(() -> countBrokers(consumerRequest) == 3);
+
+    cluster.getNodes().getLast().killProcess();
+
+    Clusters.createWait("the removal").until(() -> countBrokers(producerRequest) == 2);
+    assertThat(countBrokers(consumerRequest)).isEqualTo(3);
+    assertThat(countBrokers(consumerRequest.setTopics(List.of()))).isEqualTo(2);
+  }
+
+  private int countBrokers(MetadataRequestData request) throws IOException {
+    return socket.callApi(request, 8, new MetadataResponseData()).brokers().size();
+  }
+
+  private KafkaSocket openNamedSocket(int nodeIndex, String softwareName) throws IOException {
+    KafkaSocket named = openSocket(nodeIndex);
+    named.callApi(
+        new ApiVersionsRequestData().setClientSoftwareName(softwareName),
+        3,
+        new ApiVersionsResponseData());
+    return named;
+  }
+
+  @Test
   void redirectsKafkaJsFromANodeThatIsCutOff() throws Exception {
     var request =
         new MetadataRequestData()

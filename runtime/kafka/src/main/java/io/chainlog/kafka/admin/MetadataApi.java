@@ -37,12 +37,25 @@ public final class MetadataApi {
   private static final AttributeKey<Boolean> HAS_REQUESTED_METADATA =
       AttributeKey.valueOf("hasRequestedMetadata");
 
+  private static final long BROKER_POLL_INTERVAL_MS = 1000;
+
   private final ClusterAccess cluster;
+  private final DepartedBrokers departedBrokers = new DepartedBrokers();
   private final SingleLeaderSelector leaderSelector;
 
   public MetadataApi(ClusterAccess cluster) {
     this.cluster = cluster;
     leaderSelector = new SingleLeaderSelector(cluster);
+  }
+
+  /** Records the brokers periodically, because none may be requested before one leaves. */
+  public void watchBrokers() {
+    var _ =
+        cluster
+            .startTimer(BROKER_POLL_INTERVAL_MS)
+            .thenCompose(_ -> cluster.getView())
+            .thenAccept(view -> departedBrokers.recordBrokers(view.getBrokers(), System.nanoTime()))
+            .whenComplete((_, _) -> watchBrokers());
   }
 
   /**
@@ -79,8 +92,35 @@ public final class MetadataApi {
                               createResponse(
                                   exchange, request, selection.view(), selection.leader()))
                   : CompletableFuture.completedFuture(
-                      createResponse(exchange, request, view, /* singleLeader= */ null));
+                      addDepartedBrokers(
+                          exchange,
+                          request,
+                          createResponse(exchange, request, view, /* singleLeader= */ null)));
             });
+  }
+
+  /**
+   * By default only librdkafka's consumers forbid topic creation. Its producers leave a failed
+   * leader sooner if that is not listed, and tools contact each broker of a request for no topic.
+   */
+  private MetadataResponseData addDepartedBrokers(
+      KafkaExchange exchange, MetadataRequestData request, MetadataResponseData response) {
+    if (exchange.getProfile().needsDepartedBrokers()
+        && !request.allowAutoTopicCreation()
+        && (request.topics() == null || !request.topics().isEmpty())) {
+      departedBrokers
+          .listDepartedBrokers(exchange.getView().getBrokers(), System.nanoTime())
+          .forEach(broker -> response.brokers().add(describeBroker(broker)));
+    }
+    return response;
+  }
+
+  private static MetadataResponseBroker describeBroker(Broker broker) {
+    return new MetadataResponseBroker()
+        .setNodeId(broker.id())
+        .setHost(broker.address().host())
+        .setPort(broker.address().port())
+        .setRack(broker.rack().isEmpty() ? null : broker.rack());
   }
 
   /** DescribeCluster. Permissions are not Kafka's operations, so it reports none. */
@@ -156,16 +196,7 @@ public final class MetadataApi {
         new MetadataResponseData()
             .setClusterId(Long.toUnsignedString(view.getClusterId()))
             .setControllerId(localBroker.id());
-    for (Broker broker : view.getBrokers()) {
-      response
-          .brokers()
-          .add(
-              new MetadataResponseBroker()
-                  .setNodeId(broker.id())
-                  .setHost(broker.address().host())
-                  .setPort(broker.address().port())
-                  .setRack(broker.rack().isEmpty() ? null : broker.rack()));
-    }
+    view.getBrokers().forEach(broker -> response.brokers().add(describeBroker(broker)));
     Permissions permissions = exchange.getPrincipal().getPermissions();
     boolean listsAll =
         request.topics() == null || (exchange.getVersion() == 0 && request.topics().isEmpty());

@@ -107,6 +107,11 @@ public final class ClientProfile {
     return mayBeLibrdkafka();
   }
 
+  /** Returns whether a consumer may deadlock when a broker leaves its metadata in a failover. */
+  public boolean needsDepartedBrokers() {
+    return mayBeLibrdkafka();
+  }
+
   /** librdkafka fails a search by time at the first error of any partition. */
   public boolean retriesTimeSearches() {
     return !mayBeLibrdkafka();
