@@ -778,6 +778,25 @@ final class KafkaProtocolIT {
   }
 
   @Test
+  void refusesTheHandshakeOfJavasClientOnlyWhileNoLogAnswers() throws Exception {
+    startCluster(2, 1);
+    cluster.getControllers().getFirst().killProcess();
+    socket.waitForControllerLoss();
+    Clusters.createWait("a handshake without the controllers")
+        .ignoreExceptionsInstanceOf(EOFException.class)
+        .untilAsserted(() -> openNamedSocket(0, "apache-kafka-java"));
+
+    // To the first node, this equals a partition from all servers.
+    cluster.getNodes().getLast().killProcess();
+
+    Clusters.createWait("a refused handshake")
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> openNamedSocket(0, "apache-kafka-java"))
+                    .isInstanceOf(EOFException.class));
+  }
+
+  @Test
   void keepsAFailedBrokerInTheMetadataOfLibrdkafkasConsumers() throws Exception {
     startCluster(3, 1);
     socket = openNamedSocket(0, "librdkafka");

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Decides whether a node without contact with the controllers may answer from its last table. */
 public final class ChainConfirmation {
@@ -37,7 +38,7 @@ public final class ChainConfirmation {
     if (view.isOnGateway() && view.findLocalBroker() == null) {
       return CompletableFuture.completedFuture(false);
     }
-    return confirmTopics(cluster, view, view.getTopics().stream().sorted(TOPIC_ORDER).toList())
+    return confirmTopics(cluster, view, sortTopics(view), _ -> {})
         .completeOnTimeout(false, CONFIRMATION_TIMEOUT_MS, TimeUnit.MILLISECONDS);
   }
 
@@ -51,9 +52,37 @@ public final class ChainConfirmation {
         : confirmChains(cluster, view).thenApply(isConfirmed -> !isConfirmed);
   }
 
+  /**
+   * Returns whether this server can serve no request: it has no controllers, none of its logs
+   * answers or other gateways have replaced it, and its clients have another broker.
+   */
+  public static CompletableFuture<Boolean> detectTotalIsolation(
+      ClusterAccess cluster, ClusterView view) {
+    Broker localBroker = view.findLocalBroker();
+    if (view.isCurrent()
+        || view.getBrokers().stream().allMatch(broker -> broker.equals(localBroker))) {
+      return CompletableFuture.completedFuture(false);
+    }
+    if (view.isOnGateway()) {
+      return CompletableFuture.completedFuture(localBroker == null);
+    }
+    var isIsolated = new CompletableFuture<Boolean>();
+    var _ =
+        confirmTopics(cluster, view, sortTopics(view), _ -> isIsolated.complete(false))
+            .thenAccept(isConfirmed -> isIsolated.complete(!isConfirmed));
+    return isIsolated.completeOnTimeout(true, CONFIRMATION_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private static List<TopicDescriptor> sortTopics(ClusterView view) {
+    return view.getTopics().stream().sorted(TOPIC_ORDER).toList();
+  }
+
   /** A topic outside a gateway's certificate proves nothing, so the next ones replace it. */
   private static CompletableFuture<Boolean> confirmTopics(
-      ClusterAccess cluster, ClusterView view, List<TopicDescriptor> topics) {
+      ClusterAccess cluster,
+      ClusterView view,
+      List<TopicDescriptor> topics,
+      Consumer<LogRange> answerListener) {
     var queries = new ArrayList<CompletableFuture<LogRange>>();
     Set<String> deniedTopics = ConcurrentHashMap.newKeySet();
     for (TopicDescriptor topic : topics) {
@@ -67,10 +96,11 @@ public final class ChainConfirmation {
                   : cluster.getClient().getOffsetRangeFromMember(address, log);
           queries.add(
               query.whenComplete(
-                  (_, failure) -> {
-                    if (failure != null
-                        && ChainlogException.findErrorCode(failure)
-                            == ErrorCode.PERMISSION_DENIED) {
+                  (range, failure) -> {
+                    if (failure == null) {
+                      answerListener.accept(range);
+                    } else if (ChainlogException.findErrorCode(failure)
+                        == ErrorCode.PERMISSION_DENIED) {
                       deniedTopics.add(topic.name());
                     }
                   }));
@@ -88,6 +118,7 @@ public final class ChainConfirmation {
                         view,
                         topics.stream()
                             .filter(topic -> !deniedTopics.contains(topic.name()))
-                            .toList()));
+                            .toList(),
+                        answerListener));
   }
 }

@@ -112,6 +112,14 @@ public final class ClientProfile {
     return mayBeLibrdkafka();
   }
 
+  /**
+   * Java's client sends Metadata on an open connection, and reconnects to its last known leader
+   * before each retry. So it asks no other broker while that one completes the handshake.
+   */
+  public boolean prefersConnectedBroker() {
+    return isJava();
+  }
+
   /** librdkafka fails a search by time at the first error of any partition. */
   public boolean retriesTimeSearches() {
     return !mayBeLibrdkafka();

@@ -1,5 +1,6 @@
 package io.chainlog.kafka.server;
 
+import io.chainlog.kafka.cluster.ChainConfirmation;
 import io.chainlog.kafka.cluster.ClusterAccess;
 import io.chainlog.kafka.cluster.ClusterView;
 import io.chainlog.kafka.server.KafkaMetrics.CloseCause;
@@ -457,13 +458,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
             shared.outputBudget().getPool());
     CompletableFuture<ApiMessage> response =
         switch (request.body()) {
-          case ApiVersionsRequestData _ ->
-              CompletableFuture.completedFuture(
-                  shared
-                      .apis()
-                      .describeVersions()
-                      .setErrorCode(
-                          (isSupported ? Errors.NONE : Errors.UNSUPPORTED_VERSION).code()));
+          case ApiVersionsRequestData _ -> describeVersions(exchange, isSupported);
           case SaslHandshakeRequestData handshake ->
               CompletableFuture.completedFuture(authenticator.handleHandshake(handshake, version));
           case SaslAuthenticateRequestData token ->
@@ -485,6 +480,24 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     }
     responses.addResponse(exchange, request, response);
     checkDirection(exchange);
+  }
+
+  /** A failure closes the connection, so that the client sends its Metadata request elsewhere. */
+  private CompletableFuture<ApiMessage> describeVersions(
+      KafkaExchange exchange, boolean isSupported) {
+    return (exchange.getProfile().prefersConnectedBroker()
+            ? ChainConfirmation.detectTotalIsolation(shared.cluster(), exchange.getView())
+            : CompletableFuture.completedFuture(false))
+        .thenApply(
+            isIsolated -> {
+              if (isIsolated) {
+                throw Errors.BROKER_NOT_AVAILABLE.exception();
+              }
+              return shared
+                  .apis()
+                  .describeVersions()
+                  .setErrorCode((isSupported ? Errors.NONE : Errors.UNSUPPORTED_VERSION).code());
+            });
   }
 
   /**
