@@ -6,25 +6,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.chainlog.launcher.LocalCluster;
+import io.chainlog.launcher.LocalClusterOptions;
 import io.chainlog.launcher.LocalProcess;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaLoad;
 import io.chainlog.systemtest.support.KafkaSocket;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -35,6 +44,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Producers with {@code acks=0}, which learn of no refusal, on nodes with default settings. */
 final class KafkaUnacknowledgedIT {
   private static final int LOG_COUNT = 3;
+  private static final String TOPIC_CREATION =
+      "topic create parcels --logs 1 --chain-length 1 --min-chain-length 1 --config kafka.allow.non.idempotent=true";
 
   @TempDir Path directory;
   private LocalCluster cluster;
@@ -112,6 +123,134 @@ final class KafkaUnacknowledgedIT {
                   assertThatThrownBy(() -> sendValue(socket, "scan"))
                       .isInstanceOf(IOException.class));
     }
+  }
+
+  /** The batches stand for a send buffer that a slow link delivers in 4 s. */
+  @Test
+  void readsUntilAProducerHasClosedItsConnection() throws Exception {
+    startCluster(1);
+    String[] values = IntStream.range(0, 40).mapToObj(Integer::toString).toArray(String[]::new);
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
+      socket.callApi(
+          new ApiVersionsRequestData().setClientSoftwareName("librdkafka"),
+          3,
+          new ApiVersionsResponseData());
+      sendValue(socket, "x".repeat(2 << 20));
+      assertThat(socket.getInput().read()).isEqualTo(-1);
+      for (String value : values) {
+        sendValue(socket, value);
+        Thread.sleep(100);
+      }
+    }
+
+    waitForValues(values);
+  }
+
+  @Test
+  void failsTheFirstWriteAfterItHasClosedAConnection() throws IOException {
+    startCluster(1);
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
+      sendValue(socket, "x".repeat(2 << 20));
+      assertThat(socket.getInput().read()).isEqualTo(-1);
+      Clusters.createWait("the close")
+          .until(() -> Clusters.readMetrics(cluster).contains("kafka_connections 0"));
+
+      assertThatThrownBy(() -> sendValue(socket, "scan")).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void failsTheFirstWriteAfterACrash() throws IOException {
+    LocalProcess leader = startCluster(1);
+    try (var socket = new KafkaSocket(cluster.getKafkaAddress(leader))) {
+      sendValue(socket, "first");
+      waitForValues("first");
+      leader.killProcess();
+
+      assertThatThrownBy(() -> sendValue(socket, "scan")).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void storesNoDelayedBatchInARecreatedTopic() throws IOException {
+    assertThat(recreateTopicDuringThrottle("parcels")).containsExactly("later");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "acks-0-in-recreated-topic", message = "records of the new topic")
+  void storesNoBatchInARecreatedTopicBehindTheQuotaOfAnother() throws IOException {
+    assertThat(recreateTopicDuringThrottle("default"))
+        .as("records of the new topic")
+        .containsExactly("later");
+  }
+
+  /** Returns the values of the new {@code parcels}. */
+  private List<String> recreateTopicDuringThrottle(String throttledTopic) throws IOException {
+    String address = startQuotaCluster();
+    Cli cli = Cli.createCli(cluster);
+    cli.runCommand("quota set topic " + throttledTopic + " 1kB").assertSuccess();
+    try (var socket = new KafkaSocket(address)) {
+      sendValue(socket, "parcels", "first");
+      // A response shows that the throttle has started.
+      ProduceRequestData request =
+          createRequest(throttledTopic, "x".repeat(30_000), 0).setAcks((short) 1);
+      Clusters.createWait("a throttle")
+          .until(
+              () -> socket.callApi(request, 7, new ProduceResponseData()).throttleTimeMs(),
+              throttleMs -> throttleMs > 10_000);
+      sendValue(socket, "parcels", "delayed");
+    }
+    cli.runCommand("topic delete parcels --yes").assertSuccess();
+    // The name stays free for half of the throttle, unless the batch is refused earlier.
+    long endNanos = System.nanoTime() + Duration.ofSeconds(5).toNanos();
+    Clusters.createWait("the refusal")
+        .until(() -> hasNoConnection() || System.nanoTime() - endNanos > 0);
+    cli.runCommand(TOPIC_CREATION).assertSuccess();
+    Clusters.createWait("the end of the delayed input").until(this::hasNoConnection);
+
+    // The same node appends this after any batch that it has accepted.
+    try (var socket = new KafkaSocket(address)) {
+      sendValue(socket, "parcels", "later");
+    }
+    return Clusters.createWait("the later record")
+        .until(
+            () -> cli.runCommand("read --topic parcels --log 0").getLines(),
+            values -> values.contains("later"));
+  }
+
+  private boolean hasNoConnection() throws IOException {
+    return Clusters.readMetrics(cluster).contains("kafka_connections 0");
+  }
+
+  /** Together, the delayed requests exceed the memory for partly received ones. */
+  @Test
+  void closesNoConnectionThatAQuotaDelays() throws Exception {
+    String address = startQuotaCluster();
+    int connectionCount = 40;
+    ProduceRequestData largeRequest =
+        createRequest("parcels", "x".repeat(1_000_000), 0).setAcks((short) 1);
+    var tasks = new ArrayList<Callable<ProduceResponseData>>();
+    for (int index = 0; index < connectionCount; index++) {
+      tasks.add(
+          () -> {
+            try (var socket = new KafkaSocket(address)) {
+              ProduceRequestData request =
+                  createRequest("default", "x".repeat(10_000), 0).setAcks((short) 1);
+              Clusters.createWait("a throttle")
+                  .until(
+                      () -> socket.callApi(request, 7, new ProduceResponseData()).throttleTimeMs(),
+                      throttleMs -> throttleMs > 10_000);
+              return socket.callApi(largeRequest, 7, new ProduceResponseData());
+            }
+          });
+    }
+
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<ProduceResponseData> response : executor.invokeAll(tasks)) {
+        assertThat(response.get().responses()).hasSize(1);
+      }
+    }
+    assertThat(Clusters.readMetrics(cluster)).doesNotContain("cause=\"stalled\"");
   }
 
   @Test
@@ -211,29 +350,51 @@ final class KafkaUnacknowledgedIT {
   }
 
   private static void sendValue(KafkaSocket socket, String value) throws IOException {
+    sendValue(socket, "default", value);
+  }
+
+  private static void sendValue(KafkaSocket socket, String topic, String value) throws IOException {
+    socket.sendRequest(createRequest(topic, value, System.currentTimeMillis()), 8);
+  }
+
+  private static ProduceRequestData createRequest(String topic, String value, long timestampMs) {
     var partition =
         new ProduceRequestData.PartitionProduceData()
             .setRecords(
                 MemoryRecords.withRecords(
-                    Compression.NONE, new SimpleRecord(value.getBytes(UTF_8))));
+                    Compression.NONE, new SimpleRecord(timestampMs, value.getBytes(UTF_8))));
     var request = new ProduceRequestData().setAcks((short) 0);
     request
         .topicData()
         .add(
             new ProduceRequestData.TopicProduceData()
-                .setName("default")
+                .setName(topic)
                 .setPartitionData(List.of(partition)));
-    socket.sendRequest(request, 8);
+    return request;
+  }
+
+  /**
+   * Returns the address of a node with a quota for {@code default}, and none for {@code parcels}.
+   */
+  private String startQuotaCluster() {
+    // This heap gives partly received requests 32 MiB.
+    LocalProcess node =
+        startCluster(Clusters.createOptions(directory, 1, LOG_COUNT).addNodeJvmOption("-Xmx256m"));
+    Cli cli = Cli.createCli(cluster);
+    cli.runCommand("quota set topic default 1kB").assertSuccess();
+    cli.runCommand("topic set-config default kafka.allow.non.idempotent=true --yes")
+        .assertSuccess();
+    cli.runCommand(TOPIC_CREATION).assertSuccess();
+    return cluster.getKafkaAddress(node);
   }
 
   /** Returns the head of log 0. */
   private LocalProcess startCluster(int nodeCount) {
-    cluster =
-        LocalCluster.startCluster(
-            Clusters.createOptions(directory, nodeCount, LOG_COUNT)
-                .setControllerCount(1)
-                .setServesKafka(true)
-                .build());
+    return startCluster(Clusters.createOptions(directory, nodeCount, LOG_COUNT));
+  }
+
+  private LocalProcess startCluster(LocalClusterOptions.Builder options) {
+    cluster = LocalCluster.startCluster(options.setControllerCount(1).setServesKafka(true).build());
     return cluster.getProcess(
         cluster.waitUntilWhole(Clusters.TIMEOUT).logs().getFirst().members().getFirst().node());
   }

@@ -120,6 +120,14 @@ public final class ClientProfile {
     return isJava();
   }
 
+  /**
+   * Returns whether a producer with {@code acks=0} is known to read its connection, and to close it
+   * at its end. Sarama does not.
+   */
+  public boolean noticesHalfClose() {
+    return softwareName.contains("kafka");
+  }
+
   /** librdkafka fails a search by time at the first error of any partition. */
   public boolean retriesTimeSearches() {
     return !mayBeLibrdkafka();

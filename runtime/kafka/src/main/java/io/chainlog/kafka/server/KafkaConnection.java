@@ -15,6 +15,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.nio.ByteBuffer;
@@ -59,7 +60,14 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   private static final int MIN_MISDIRECTED_COUNT = 3;
 
   private static final long HALF_CLOSE_TIMEOUT_MS = 2000;
-  private static final long FINAL_READ_MS = 100;
+  private static final long HALF_CLOSE_POLL_INTERVAL_MS = 100;
+
+  // These bound the wait for the rest of a client's send buffer.
+  private static final long INPUT_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long FINAL_INPUT_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** A connection that a quota delays holds this much uncharged input: two reads of a socket. */
+  private static final int MAX_THROTTLED_INPUT_BYTES = 128 << 10;
 
   /** What all connections of a listener share. */
   record Shared(
@@ -78,11 +86,9 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   private final ResponseQueue responses;
   private final ProduceScheduler.Account produceAccount;
   private final long connectNanos = System.nanoTime();
+  private final ProduceThrottle throttle;
 
-  /** No Produce request starts before this time, because not every client obeys its throttle. */
-  private long throttleEndNanos = connectNanos;
-
-  /** Whether a whole frame waits for earlier requests, for memory or for the cluster view. */
+  /** Whether a frame waits for earlier requests, a quota, memory or the cluster view. */
   private boolean hasWaitingFrame;
 
   private boolean hasAwaitedVerdict;
@@ -104,7 +110,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   /** Whether the node sends nothing more, and reads until the client closes or a timeout. */
   private boolean isOutputShutDown;
 
-  private boolean isFinishingInput;
+  private long lastInputNanos = connectNanos;
 
   /** Input that outlives the socket: a producer with {@code acks=0} closes without waiting. */
   private @Nullable ByteBuf remainingInput;
@@ -114,6 +120,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   KafkaConnection(Channel channel, Shared shared) {
     this.channel = channel;
     this.shared = shared;
+    throttle = new ProduceThrottle(shared.cluster());
     authenticator = new SaslAuthenticator(shared.security());
     inputAccount = shared.inputBudget().openAccount(this);
     produceAccount = shared.produceScheduler().openAccount(this::endWait);
@@ -153,37 +160,65 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   }
 
   /**
-   * Makes the client reconnect. The batches with {@code acks=0} that it has sent are still read.
+   * Makes the client reconnect. Sarama never reads, and notices only the close that follows. A
+   * close discards the kernel's input, so that is read from now on, even if its requests must wait.
    */
   void shutDownOutput() {
     if (!isOutputShutDown && channel.isActive()) {
       var _ = ((DuplexChannel) channel.flush()).shutdownOutput();
-      var _ =
-          channel
-              .eventLoop()
-              .schedule(this::finishInput, HALF_CLOSE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+      channel.config().setAutoRead(true);
+      scheduleClose(HALF_CLOSE_TIMEOUT_MS, System.nanoTime() + FINAL_INPUT_TIMEOUT_NANOS);
     }
     isOutputShutDown = true;
   }
 
-  /**
-   * Sarama never reads from such a connection, and notices only a failed write. A close discards
-   * the kernel's input, so that is read first, even if its requests must wait.
-   */
-  private void finishInput() {
-    if (channel.isActive()) {
-      isFinishingInput = true;
-      channel.config().setAutoRead(true);
-      var _ =
-          channel
-              .eventLoop()
-              .schedule(
-                  () -> {
-                    var _ = channel.close();
-                  },
-                  FINAL_READ_MS,
-                  TimeUnit.MILLISECONDS);
+  private void scheduleClose(long delayMs, long deadlineNanos) {
+    var _ =
+        channel
+            .eventLoop()
+            .schedule(() -> closeAfterInput(deadlineNanos), delayMs, TimeUnit.MILLISECONDS);
+  }
+
+  /** A client's close arrives behind its batches, which a slow link can delay. */
+  private void closeAfterInput(long deadlineNanos) {
+    if (!channel.isActive()) {
+      return;
     }
+    long nowNanos = System.nanoTime();
+    if (!channel.config().isAutoRead()) {
+      lastInputNanos = nowNanos;
+    }
+    if (hasUnacknowledgedInput
+        && (channel.attr(KafkaExchange.PROFILE).get().noticesHalfClose() || hasPartialFrame())) {
+      if (nowNanos - lastInputNanos < INPUT_IDLE_TIMEOUT_NANOS && nowNanos - deadlineNanos < 0) {
+        scheduleClose(HALF_CLOSE_POLL_INTERVAL_MS, deadlineNanos);
+        return;
+      }
+      LOGGER.warn(
+          "Closing Kafka client {} before the end of its input, which may have batches with acks=0",
+          channel.remoteAddress());
+    }
+    var _ = channel.close();
+  }
+
+  private boolean hasPartialFrame() {
+    ByteBuf input = internalBuffer();
+    long index = input.readerIndex();
+    while (index + KafkaCodec.LENGTH_BYTES <= input.writerIndex()) {
+      index += KafkaCodec.LENGTH_BYTES + input.getUnsignedInt((int) index);
+    }
+    return index != input.writerIndex();
+  }
+
+  /**
+   * After an orderly close, a producer that never reads writes one more batch successfully, which
+   * is lost. A reset fails that write, so the producer retries it. A killed process resets too.
+   */
+  private void recordUnacknowledgedInput() {
+    if (!hasUnacknowledgedInput && channel.isActive()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    }
+    hasUnacknowledgedInput = true;
   }
 
   private void endConnection() {
@@ -196,7 +231,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
 
   @Override
   public void resumeReading() {
-    if (!channel.config().isAutoRead() || isFinishingInput || remainingInput != null) {
+    if (!channel.config().isAutoRead() || isOutputShutDown || remainingInput != null) {
       channel.eventLoop().execute(this::decodeBufferedFrames);
     }
   }
@@ -205,6 +240,14 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
   public void closeStalledConnection() {
     closeConnection(
         CloseCause.STALLED, "its stalled transfer holds memory that other connections need");
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object input) throws Exception {
+    if (input instanceof ByteBuf bytes && bytes.isReadable()) {
+      lastInputNanos = System.nanoTime();
+    }
+    super.channelRead(context, input);
   }
 
   /** Unlike the superclass, requests no further read while reading is paused. */
@@ -270,7 +313,9 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
           .config()
           .setAutoRead(
               (!hasWaitingFrame && !inputAccount.isWaiting())
-                  || (isFinishingInput && input.readableBytes() < MAX_PRODUCE_FRAME_BYTES));
+                  || (isOutputShutDown
+                      && hasUnacknowledgedInput
+                      && input.readableBytes() < MAX_PRODUCE_FRAME_BYTES));
     }
   }
 
@@ -298,6 +343,12 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     boolean isProduce =
         input.getShort(input.readerIndex() + KafkaCodec.LENGTH_BYTES) == ApiKeys.PRODUCE.id;
     checkFrameBytes(frameBytes, isProduce);
+    // The input budget would close a connection that holds a large frame throughout a throttle.
+    if (isProduce && input.readableBytes() <= MAX_THROTTLED_INPUT_BYTES && awaitsQuota()) {
+      hasWaitingFrame = true;
+      inputAccount.releaseMessage();
+      return false;
+    }
     boolean isComplete = input.readableBytes() - KafkaCodec.LENGTH_BYTES >= frameBytes;
     ClusterView view = isComplete ? prepareRequest(input, frameBytes, isProduce) : null;
     if (view == null) {
@@ -376,16 +427,13 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     int maxUnfinishedCount = isProduce && wasLastRequestProduce ? maxProduceCount : 1;
     if (isResumeRegistered
         || responses.getUnfinishedCount() >= maxUnfinishedCount
-        || !produceAccount.allowsOverlap()) {
+        || (isProduce && awaitsQuota())) {
       return null;
     }
     CompletableFuture<ClusterView> view = shared.cluster().getView();
     Principal principal = authenticator.getPrincipal();
-    long throttleNanos = throttleEndNanos - System.nanoTime();
     if (!view.isDone()) {
       var _ = view.whenCompleteAsync((_, _) -> endWait(), channel.eventLoop());
-    } else if (isProduce && throttleNanos > 0) {
-      var _ = channel.eventLoop().schedule(this::endWait, throttleNanos, TimeUnit.NANOSECONDS);
     } else if (!isProduce
         || principal == null
         || produceAccount.requestTurn(
@@ -396,11 +444,14 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
     return null;
   }
 
-  private void extendThrottle(int throttleMs) {
-    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(throttleMs);
-    if (endNanos - throttleEndNanos > 0) {
-      throttleEndNanos = endNanos;
+  /** Returns whether a quota delays the next Produce request. Reading resumes afterwards. */
+  private boolean awaitsQuota() {
+    boolean isThrottled = throttle.isActive();
+    if (isThrottled && !isResumeRegistered) {
+      isResumeRegistered = true;
+      var _ = throttle.awaitChange().whenCompleteAsync((_, _) -> endWait(), channel.eventLoop());
     }
+    return isThrottled || !produceAccount.allowsOverlap();
   }
 
   private void endWait() {
@@ -436,7 +487,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
                 new RequestHeaderData().setRequestApiKey(apiKey).setCorrelationId(frame.getInt(4)),
                 new ApiVersionsRequestData());
     if (!request.expectsResponse()) {
-      hasUnacknowledgedInput = true;
+      recordUnacknowledgedInput();
     } else if (!channel.isActive() || isOutputShutDown) {
       return;
     }
@@ -474,7 +525,7 @@ final class KafkaConnection extends ByteToMessageDecoder implements InputBudget.
           response.whenCompleteAsync(
               (_, _) -> {
                 release.run();
-                extendThrottle(exchange.getSender().getThrottleMs());
+                throttle.extendThrottle(exchange, hasUnacknowledgedInput);
               },
               channel.eventLoop());
     }

@@ -11,9 +11,11 @@ import io.chainlog.kafka.cluster.ClusterView;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.Errors;
@@ -129,6 +131,14 @@ public final class KafkaExchange {
     if (!namedLogs.add(log)) {
       throw Errors.INVALID_REQUEST.exception();
     }
+  }
+
+  /** Returns the id that each topic of {@link #checkFirstMention} has in the request's view. */
+  Map<String, Long> getTopicIds() {
+    return namedLogs.stream()
+        .map(LogName::topic)
+        .distinct()
+        .collect(Collectors.toMap(topic -> topic, view::findTopicId));
   }
 
   /** Sets the bytes that this request holds of {@code memoryPool}, which is its only pool. */
