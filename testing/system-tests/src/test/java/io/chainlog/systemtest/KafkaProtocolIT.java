@@ -852,6 +852,34 @@ final class KafkaProtocolIT {
         .isInstanceOf(EOFException.class);
   }
 
+  /** The pause lets the node check its connections while the requests are overdue. */
+  @Test
+  void redirectsKafkaJsAfterALateConfirmation() throws Exception {
+    var request =
+        new MetadataRequestData()
+            .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(topic)));
+    assertRedirection(request);
+    LocalProcess node = cluster.getNodes().getFirst();
+    var clients = new ArrayList<KafkaSocket>();
+    for (int index = 0; index < 200; index++) {
+      clients.add(openSocket(0));
+    }
+
+    for (int round = 0; round < 5; round++) {
+      for (KafkaSocket client : clients) {
+        client.sendRequest(request, 6);
+      }
+      Thread.sleep(300);
+      node.pauseProcess();
+      Thread.sleep(1200);
+      node.resumeProcess();
+
+      for (KafkaSocket client : clients) {
+        assertThat(client.readResponse(6, new MetadataResponseData()).brokers()).hasSize(1);
+      }
+    }
+  }
+
   @Test
   @ExpectedFailure(bug = "kafkajs-isolated-node", message = "Metadata request")
   void redirectsKafkaJsWithoutAutomaticTopicCreation() throws Exception {

@@ -76,6 +76,10 @@ public final class MetadataApi {
         && request.topics() == null) {
       return CompletableFuture.failedFuture(Errors.BROKER_NOT_AVAILABLE.exception());
     }
+    if (!view.isCurrent()) {
+      // The connection would otherwise be closed just as the confirmation times out.
+      exchange.allowWaitWithoutControllers();
+    }
     return (view.isCurrent()
             ? CompletableFuture.completedFuture(true)
             : ChainConfirmation.confirmChains(cluster, view))
