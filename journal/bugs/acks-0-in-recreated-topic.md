@@ -7,5 +7,5 @@
 - **Still open:** The topic is created again before the backlog has been read, or another topic's quota delays the connection. The bytes of a request that waited in the producer's socket equal those of one that was written after the creation.
 - **Built and dropped:** Ending each delayed connection that had used the topic and refusing all its later batches for that name, and deciding by record timestamps on other connections. It closed the open cases, but lost valid batches for the new topic: those that Sarama writes until it notices the close, and those of a backfill or a late clock. A loss ranks above this fault.
 - **Rejected:** Reading ahead during a throttle covers only a bounded backlog, and lets one throttled producer take the memory of the kept batches. Produce 13 names the topic id, but only the newest clients send it.
-- **Test:** `KafkaUnacknowledgedIT.storesNoDelayedBatchInARecreatedTopic`. `storesNoBatchInARecreatedTopicBehindTheQuotaOfAnother` is expected to fail.
+- **Test:** `KafkaUnacknowledgedIT.storesNoDelayedBatchInARecreatedTopic`, seen to fail without the fix. `storesNoBatchInARecreatedTopicBehindTheQuotaOfAnother` is expected to fail.
 - **Cost:** Ten checks a second for each throttled connection with `acks=0`.

@@ -10,5 +10,5 @@
   2. The broker reads until the client closes, is idle for 5 s, or for a minute. For a client that may never read, it closes after 2 s at the end of a request.
   3. A throttled request is not read beyond 128 KiB before the throttle ends.
 - **Still open:** A batch that is on the network at the reset is lost, as is one in a crashed broker.
-- **Test:** `KafkaUnacknowledgedIT.failsTheFirstWriteAfterItHasClosedAConnection`, `failsTheFirstWriteAfterACrash`, `readsUntilAProducerHasClosedItsConnection` and `closesNoConnectionThatAQuotaDelays`.
+- **Test:** `KafkaUnacknowledgedIT.failsTheFirstWriteAfterItHasClosedAConnection`, `failsTheFirstWriteAfterACrash`, `readsUntilAProducerHasClosedItsConnection` and `closesNoConnectionThatAQuotaDelays`. Seen to fail without the fix.
 - **Cost:** A throttled connection holds up to 128 KiB outside the input budget. A half-closed connection can last a minute.

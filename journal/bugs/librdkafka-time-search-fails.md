@@ -5,5 +5,5 @@
 - **Cause:** A node runs four searches at a time, so the native client's timeout passed. The broker answered with a retriable error, as it does after a scan of 20 s. librdkafka fails the whole call at the first error.
 - **Fix:** For a client that does not retry, the broker repeats the search while the log answers a range query, until the client disconnects or for 5 minutes.
 - **Still open:** A search reads a backfill up to its match: see [time-search-after-backfill](time-search-after-backfill.md).
-- **Test:** `KafkaReadIT.continuesASlowTimeSearchForAClientThatDoesNotRetry`.
+- **Test:** `KafkaReadIT.continuesASlowTimeSearchForAClientThatDoesNotRetry`. Seen to fail without the fix.
 - **Cost:** While a store is down, such a search fails at the caller's timeout instead of after 10 s, and the connection's later requests wait for it.

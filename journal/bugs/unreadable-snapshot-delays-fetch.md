@@ -4,5 +4,5 @@
 - **Symptom:** While the snapshot log of a compacted partition was down, each fetch took 10 s for all partitions.
 - **Cause:** Only reads of the archive ran in the background. The range query of the compacted log succeeded, and the response waited for the read.
 - **Fix:** Any read that takes over 1 s continues in the background, as one of the archive does, and later fetches of that connection do not wait for it.
-- **Test:** `KafkaReadIT.respondsWithoutThePartitionOfAnUnreadableSnapshot`.
+- **Test:** `KafkaReadIT.respondsWithoutThePartitionOfAnUnreadableSnapshot`. Seen to fail without the fix.
 - **Cost:** One timer for each group of reads. The other partitions wait 1 s for each new attempt.

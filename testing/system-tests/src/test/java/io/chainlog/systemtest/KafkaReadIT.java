@@ -18,6 +18,7 @@ import io.chainlog.protocol.TopicNames;
 import io.chainlog.systemtest.support.Cli;
 import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaSocket;
+import io.chainlog.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -152,6 +153,25 @@ final class KafkaReadIT {
         assertThat(listOffsets(fetchRecords(socket, 0, 1 << 20, 1 << 20))).startsWith(0L);
       }
     }
+  }
+
+  /** Spark plans each batch as the next {@code maxOffsetsPerTrigger} offsets. */
+  @Test
+  @ExpectedFailure(bug = "spark-offset-limit", message = "batches of the gap")
+  void leavesAGapThatALimitedSparkQueryPasses() throws Exception {
+    String url = directory.resolve("archive").toUri().toString();
+    startCluster("production", 0);
+    createTopic("");
+    appendEntries(10);
+    archiveLog(url);
+    killCluster();
+    startCluster("restored", 0);
+    cli.runCommand("archive restore %s --yes".formatted(url)).assertSuccess();
+    long maxOffsetsPerTrigger = 1_000_000;
+
+    assertThat(client.getLatestOffset(LOG).join() / maxOffsetsPerTrigger)
+        .as("batches of the gap")
+        .isLessThan(100);
   }
 
   @Test

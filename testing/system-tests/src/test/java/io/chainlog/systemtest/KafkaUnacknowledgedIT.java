@@ -191,13 +191,7 @@ final class KafkaUnacknowledgedIT {
     cli.runCommand("quota set topic " + throttledTopic + " 1kB").assertSuccess();
     try (var socket = new KafkaSocket(address)) {
       sendValue(socket, "parcels", "first");
-      // A response shows that the throttle has started.
-      ProduceRequestData request =
-          createRequest(throttledTopic, "x".repeat(30_000), 0).setAcks((short) 1);
-      Clusters.createWait("a throttle")
-          .until(
-              () -> socket.callApi(request, 7, new ProduceResponseData()).throttleTimeMs(),
-              throttleMs -> throttleMs > 10_000);
+      waitForThrottle(socket, throttledTopic, 30_000);
       sendValue(socket, "parcels", "delayed");
     }
     cli.runCommand("topic delete parcels --yes").assertSuccess();
@@ -218,8 +212,31 @@ final class KafkaUnacknowledgedIT {
             values -> values.contains("later"));
   }
 
+  /** Uses {@code acks=1}, because only a response shows that the throttle has started. */
+  private static void waitForThrottle(KafkaSocket socket, String topic, int valueBytes) {
+    ProduceRequestData request = createRequest(topic, "x".repeat(valueBytes), 0).setAcks((short) 1);
+    Clusters.createWait("a throttle")
+        .until(
+            () -> socket.callApi(request, 7, new ProduceResponseData()).throttleTimeMs(),
+            throttleMs -> throttleMs > 10_000);
+  }
+
   private boolean hasNoConnection() throws IOException {
     return Clusters.readMetrics(cluster).contains("kafka_connections 0");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "quota-delays-other-topics", message = "values during the throttle")
+  void storesABatchOfAnotherTopicDuringAThrottle() throws Exception {
+    try (var socket = new KafkaSocket(startQuotaCluster())) {
+      waitForThrottle(socket, "default", 30_000);
+      sendValue(socket, "parcels", "scan");
+      Thread.sleep(Duration.ofSeconds(2));
+
+      assertThat(Cli.createCli(cluster).runCommand("read --topic parcels --log 0").getLines())
+          .as("values during the throttle")
+          .containsExactly("scan");
+    }
   }
 
   /** Together, the delayed requests exceed the memory for partly received ones. */
@@ -234,12 +251,7 @@ final class KafkaUnacknowledgedIT {
       tasks.add(
           () -> {
             try (var socket = new KafkaSocket(address)) {
-              ProduceRequestData request =
-                  createRequest("default", "x".repeat(10_000), 0).setAcks((short) 1);
-              Clusters.createWait("a throttle")
-                  .until(
-                      () -> socket.callApi(request, 7, new ProduceResponseData()).throttleTimeMs(),
-                      throttleMs -> throttleMs > 10_000);
+              waitForThrottle(socket, "default", 10_000);
               return socket.callApi(largeRequest, 7, new ProduceResponseData());
             }
           });
