@@ -75,10 +75,10 @@ final class SharedRateLimitTest {
 
   @Test
   void refusesNoLightSenderOfALargeFleetUntilTheTotalIsExceeded() {
-    limit.chargeBytes(HEAVY, 100_000);
+    limit.chargeBytes(HEAVY, 2 * RATE);
     int entryBytes = 250;
 
-    long totalBytes = (long) entryBytes * chargeNewClientIds("truck-", entryBytes) + 100_000;
+    long totalBytes = (long) entryBytes * chargeNewClientIds("truck-", entryBytes) + 2 * RATE;
 
     long maxBytes = SharedRateLimit.MAX_TOTAL_DEBT_BYTES + 10L * RATE;
     assertThat(totalBytes).isBetween(maxBytes, maxBytes + RATE + entryBytes);
