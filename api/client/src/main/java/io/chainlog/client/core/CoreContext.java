@@ -35,6 +35,8 @@ final class CoreContext {
   /** Of all nodes together: the properties of the client's own link. */
   final RoundTripEstimator roundTrips = new RoundTripEstimator();
 
+  final DownloadGaps downloadGaps = new DownloadGaps();
+
   /** The site that each address named in its last handshake. */
   final Map<String, String> sitesByAddress = new HashMap<>();
 

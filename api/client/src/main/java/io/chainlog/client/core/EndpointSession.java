@@ -78,9 +78,10 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   /** Whether {@code handshake} continues until {@code connection} answers a ping. */
   private boolean isReplacementEarly;
 
-  /** The correlation id of the response that has arrived in part, or 0. */
   private long downloadCount;
+  private boolean hasPartialResponse;
 
+  /** The correlation id of the response that has arrived in part, or 0. */
   private int partialCorrelationId;
 
   /** The last {@link Request.DeclareSender} of {@code connection}. */
@@ -273,8 +274,8 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   /**
    * Returns for how long a ping or a handshake has been unanswered, or {@link Long#MAX_VALUE} after
-   * a failed handshake. It connects if necessary, and pings if nothing has arrived within {@code
-   * maxAgeNanos}.
+   * a failed handshake. The {@link DownloadGaps} do not count. It connects if necessary, and pings
+   * if nothing has arrived within {@code maxAgeNanos}.
    */
   long measureUnresponsiveNanos(long maxAgeNanos, long nowNanos) {
     if (!ensureReady(null, nowNanos)) {
@@ -287,7 +288,8 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     if (!silence.isPingPending() && !silence.hasReceivedWithin(maxAgeNanos, nowNanos)) {
       sendPing(/* endsReplacement= */ false, nowNanos);
     }
-    return silence.getPingWaitNanos(nowNanos);
+    return Math.max(
+        0, silence.getPingWaitNanos(nowNanos) - context.downloadGaps.getLongestNanos(nowNanos));
   }
 
   /**
@@ -475,7 +477,8 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   @Override
   public void handleResponse(Response response) {
-    handlePartialResponse(CONNECTION_CORRELATION_ID);
+    recordReceivedBytes(CONNECTION_CORRELATION_ID);
+    hasPartialResponse = false;
     if (response.correlationId() != CONNECTION_CORRELATION_ID) {
       dispatchResponse(response);
     } else if (response instanceof Response.Stopping) {
@@ -491,6 +494,15 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
 
   @Override
   public void handlePartialResponse(int correlationId) {
+    long nowNanos = context.getNowNanos();
+    if (hasPartialResponse) {
+      context.downloadGaps.recordGap(silence.getSilenceNanos(nowNanos), nowNanos);
+    }
+    hasPartialResponse = true;
+    recordReceivedBytes(correlationId);
+  }
+
+  private void recordReceivedBytes(int correlationId) {
     silence.recordReceivedBytes(context.getNowNanos());
     partialCorrelationId = correlationId;
     if (!isReplacementEarly || correlationId != CONNECTION_CORRELATION_ID) {
@@ -535,6 +547,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     cancelHandshake();
     if (connection != null) {
       connection.close();
+      hasPartialResponse = false;
       partialCorrelationId = CONNECTION_CORRELATION_ID;
       connection = null;
     }

@@ -38,6 +38,11 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private boolean isClosed;
   private boolean hasResponse;
 
+  /** That of the response that has arrived in part, or 0. */
+  private int partialCorrelationId;
+
+  private boolean hasDecodedInRead;
+
   NettyConnection(NettyConnector connector, ConnectionListener listener) {
     this.connector = connector;
     this.listener = listener;
@@ -137,19 +142,32 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    hasDecodedInRead = true;
+    partialCorrelationId = 0;
     while (!isClosed && input.isReadable()) {
       int frameBytes = FrameFormat.findFrameBytes(input, FrameFormat.MAX_RESPONSE_BYTES);
       if (frameBytes < 0) {
-        listener.handlePartialResponse(
-            input.readableBytes() < FrameFormat.HEADER_BYTES
-                ? 0
-                : input.getInt(input.readerIndex() + FrameFormat.CORRELATION_ID_INDEX));
+        if (input.readableBytes() >= FrameFormat.HEADER_BYTES) {
+          partialCorrelationId =
+              input.getInt(input.readerIndex() + FrameFormat.CORRELATION_ID_INDEX);
+        }
+        listener.handlePartialResponse(partialCorrelationId);
         return;
       }
       hasResponse = true;
       listener.handleResponse(ResponseCodec.decodeResponse(input, frameBytes));
     }
     input.skipBytes(input.readableBytes());
+  }
+
+  /** TLS passes on only whole records. One can take seconds on a narrow link, and is no silence. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    if (!hasDecodedInRead && !isClosed) {
+      listener.handlePartialResponse(partialCorrelationId);
+    }
+    hasDecodedInRead = false;
+    super.channelReadComplete(context);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static io.chainlog.client.testing.SimulatedNetwork.LOG;
 import static io.chainlog.client.testing.SimulatedNetwork.TAIL;
 import static io.chainlog.client.testing.SimulatedNetwork.appendText;
 import static io.chainlog.client.testing.SimulatedNetwork.createOptions;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -118,6 +119,29 @@ class SlowDownloadTest {
     assertThat(entryCount).isEqualTo(2 * subscriptionCount);
     assertThat(network.cluster.received)
         .noneMatch(received -> received.request() instanceof Request.Subscribe);
+  }
+
+  /** Each packet takes longer than a frozen gateway may be silent, and a pong waits behind them. */
+  @Test
+  void staysAtAGatewayWhosePacketsArriveSlowly() {
+    network.cluster.useGatewayRoutes();
+    network.cluster.startEpoch(network.cluster.getMembers(), /* keepsUncommitted= */ true);
+    startSubscription();
+    network.scheduler.advanceMillis(2_000);
+    network.packetIntervalNanos = MILLISECONDS.toNanos(150);
+    network.entriesDownloadNanos = MILLISECONDS.toNanos(750);
+
+    for (int requestId = 1; requestId <= 30; requestId++) {
+      network.awaitResult(appendText(client, requestId, "scan"));
+      network.scheduler.advanceMillis(1_000);
+      if (requestId == 10) {
+        // The first download has caused a move, and the client has returned since.
+        network.cluster.received.clear();
+      }
+    }
+
+    assertThat(entryCount).isEqualTo(31);
+    assertThat(network.cluster.countRequests(Request.Subscribe.class)).isZero();
   }
 
   @Test

@@ -38,6 +38,9 @@ public final class SimulatedNetwork implements Connector {
   /** The transmission time of each response that has entries. Its bytes arrive steadily. */
   public long entriesDownloadNanos;
 
+  /** The time between the packets of such a response. */
+  public long packetIntervalNanos = 20_000_000;
+
   /** A response of smaller batches has no transmission time. */
   public int minSlowBatchBytes;
 
@@ -49,6 +52,9 @@ public final class SimulatedNetwork implements Connector {
 
   /** Traffic of these addresses is lost without any error. */
   public final Set<String> silentAddresses = new HashSet<>();
+
+  /** The kernels of these addresses accept sockets, and their processes read no request. */
+  public final Set<String> frozenAddresses = new HashSet<>();
 
   /** The time that a new connection's Hello waits at the node. */
   public long handshakeQueueNanos;
@@ -169,7 +175,9 @@ public final class SimulatedNetwork implements Connector {
               : 0;
       long queueNanos = Math.max(0, downloadEndNanos - scheduler.getMonotonicNanos());
       downloadEndNanos = scheduler.getMonotonicNanos() + queueNanos + durationNanos;
-      for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos += 20_000_000) {
+      for (long elapsedNanos = 0;
+          elapsedNanos < durationNanos;
+          elapsedNanos += packetIntervalNanos) {
         deliver(
             queueNanos + elapsedNanos,
             () -> listener.handlePartialResponse(response.correlationId()));
@@ -187,7 +195,9 @@ public final class SimulatedNetwork implements Connector {
       }
       uplinkFreeNanos = nowNanos + queueNanos;
       long helloNanos = request instanceof Request.Hello ? handshakeQueueNanos : 0;
-      deliver(queueNanos + helloNanos, () -> cluster.handleRequest(peer, request));
+      if (!frozenAddresses.contains(peer.address())) {
+        deliver(queueNanos + helloNanos, () -> cluster.handleRequest(peer, request));
+      }
     }
 
     @Override
