@@ -6,7 +6,8 @@
 - **Fix:** The head compares the predecessor's offset with the chain table's trim offset, which a later head never has lower. The offset comes from the hints in memory, or else from a lookup. B can then no longer commit, so the client asks whether it has: if so it completes B's successors, and otherwise it drops them.
 - **Test:** `GatewayOrderScenarioTest.refusesADelayedSuccessorOfATrimmedAppend` and `completesADelayedAppendWhosePredecessorIsNotTrimmed`, both seen to fail without the fix, and two tests in `AbandonedAppendTest`. They replace an expected failure that demanded the resend of B.
 - **Cost:** In a trimmed log, one probe of the hint table for an append whose predecessor has just committed. Not measured. A new append that is pipelined behind the retry of an archived entry is sent twice.
-- **Limits, by reading:** If B was admitted before A's trim and is still uncommitted at the client's query, C is dropped although it can commit. And if A's id was reused, and B repeats another entry that is not trimmed, C is stored without A.
+- **Open:** If B was admitted before A's trim and is still uncommitted at the client's query, C is dropped although it can commit. `completesTheSuccessorOfAnUncommittedAppendBehindAnExpiredExplicitId` is the expected failure. The head could delay that answer, but a gateway may ask a follower, which does not know the head's open batch.
+- **Limit, by reading:** If A's id was reused, and B repeats another entry that is not trimmed, C is stored without A.
 
 ## Rejected
 - Resending B after any such refusal. Seeds 3196, 3691 and 3826 then broke P7 with a reused id.

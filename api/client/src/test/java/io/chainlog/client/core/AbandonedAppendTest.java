@@ -14,6 +14,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LogRoute;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import io.chainlog.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -125,6 +126,24 @@ class AbandonedAppendTest {
     network.awaitResult(appendText(client, 6, "later")).getOffsetOrThrow();
 
     assertThat(listRequestIds()).containsExactly(1L, 4L, 5L, 6L);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "successor-of-trimmed-unknown-append", message = "request ids")
+  void completesTheSuccessorOfAnUncommittedAppendBehindAnExpiredExplicitId() {
+    network.awaitResult(submitUnresolvedAppends(2, 3, 4));
+    network
+        .getLog()
+        .addEntry(EntryFormat.encodeEntry("truck".getBytes(UTF_8), 3, "event".getBytes(UTF_8)));
+    expireRequestIds(2L);
+    cluster.stallChain();
+    var later = appendText(client, 5, "later");
+    network.scheduler.advanceMillis(2_000);
+    cluster.startEpoch(cluster.getMembers(), /* keepsUncommitted= */ true);
+
+    network.awaitResult(later).getOffsetOrThrow();
+
+    assertThat(listRequestIds()).as("request ids").containsExactly(1L, 3L, 4L, 5L);
   }
 
   private void expireRequestIds(Long... requestIds) {

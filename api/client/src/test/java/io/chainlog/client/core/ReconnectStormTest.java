@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.Request;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -89,6 +90,30 @@ class ReconnectStormTest {
     network.awaitAll(results);
 
     assertThat(countNewConnections()).isEqualTo(DEVICE_COUNT);
+  }
+
+  @Test
+  void leavesAHeadThatFrozeDuringTheOutage() {
+    assertThat(measureWaitAtHeadThatFrozeInOutageMs()).isLessThan(6500);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "frozen-head-at-reconnect", message = "longest wait")
+  void leavesAHeadThatFrozeDuringTheOutageWithinASecond() {
+    assertThat(measureWaitAtHeadThatFrozeInOutageMs()).as("longest wait").isLessThan(1000);
+  }
+
+  private long measureWaitAtHeadThatFrozeInOutageMs() {
+    network.startOutage(MILLISECONDS.toNanos(3000));
+    var results = devices.stream().map(device -> appendText(device, 1, "p")).toList();
+    network.scheduler.advanceMillis(3000 - 1);
+    network.frozenAddresses.add(SimulatedNetwork.HEAD);
+    network.cluster.getMembers().forEach(network::resetConnections);
+    network.scheduler.advanceMillis(10);
+    network.cluster.startEpoch(List.of(SimulatedNetwork.MIDDLE, SimulatedNetwork.TAIL), true);
+    long waitMs = network.awaitAll(results);
+    assertThat(results).allMatch(result -> result.join().isAcknowledged());
+    return waitMs;
   }
 
   @Test

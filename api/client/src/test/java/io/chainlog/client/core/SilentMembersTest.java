@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.client.testing.SimulatedNetwork;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,16 @@ class SilentMembersTest {
     devices.forEach(ClientCore::dropConnections);
 
     assertThat(measureFailoverMs(List.of(TAIL, "d:1"), HEAD, MIDDLE)).isLessThan(MAX_WAIT_MS);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "frozen-head-at-reconnect", message = "longest wait")
+  void connectsToTheTailIfFrozenMembersAcceptItsSockets() {
+    connectDevices(16_000);
+    devices.forEach(ClientCore::dropConnections);
+    network.frozenAddresses.addAll(List.of(HEAD, MIDDLE));
+
+    assertThat(measureFailoverMs(List.of(TAIL, "d:1"))).as("longest wait").isLessThan(MAX_WAIT_MS);
   }
 
   /** Nodes announce no change of the tail to appenders. */

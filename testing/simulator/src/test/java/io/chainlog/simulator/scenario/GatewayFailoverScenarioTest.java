@@ -227,7 +227,7 @@ class GatewayFailoverScenarioTest extends GatewayScenario {
     runFault(fault, MAX_WAIT_MS);
   }
 
-  @RepeatedTest(LOAD_SEED_COUNT)
+  @RepeatedTest(SEED_COUNT)
   void letsASlowUploadFinish() {
     startChain(3);
     startGateways(2);
