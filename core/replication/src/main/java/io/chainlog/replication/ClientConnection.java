@@ -37,6 +37,11 @@ public interface ClientConnection {
     return "";
   }
 
+  /** Returns a value that is equal for connections which are known to be those of one device. */
+  default Object getDeviceKey() {
+    return this;
+  }
+
   /**
    * Returns the same object for the life of the connection, or null unless it may be a gateway's.
    */

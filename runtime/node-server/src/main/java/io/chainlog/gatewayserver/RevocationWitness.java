@@ -2,6 +2,7 @@ package io.chainlog.gatewayserver;
 
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.node.client.ClientPort;
+import io.chainlog.node.client.VerifierConnection;
 import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.transport.security.RemoteCredentials;
 import io.chainlog.transport.security.RevocationCheck;

@@ -1,6 +1,7 @@
 package io.chainlog.node;
 
 import io.chainlog.node.client.ClientBackend;
+import io.chainlog.node.client.ClientPort;
 import io.chainlog.node.client.ClientSession;
 import io.chainlog.node.control.AdminRelay;
 import io.chainlog.node.runtime.NodeLoop;
@@ -16,11 +17,13 @@ final class NodeBackend implements ClientBackend {
   private final NodeLoop coreLoop;
   private final NodeCore core;
   private final AdminRelay adminRelay;
+  private final RejectionVerifier rejectionVerifier;
 
-  NodeBackend(NodeRuntime runtime, NodeCore core) {
+  NodeBackend(NodeRuntime runtime, ClientPort port, NodeCore core) {
     this.coreLoop = runtime.coreLoop();
     this.core = core;
     this.adminRelay = new AdminRelay(runtime);
+    this.rejectionVerifier = new RejectionVerifier(port, coreLoop, core);
   }
 
   @Override
@@ -56,6 +59,12 @@ final class NodeBackend implements ClientBackend {
         core.listControllerAddresses(),
         core.getClock().findConfirmedTimeMs(),
         response -> coreLoop.execute(() -> client.sendResponse(response)));
+  }
+
+  @Override
+  public void handleRejectionReport(
+      ClientConnection client, ClientSession session, Request.ReportLateAppend report) {
+    rejectionVerifier.handleReport(client, session, report);
   }
 
   @Override

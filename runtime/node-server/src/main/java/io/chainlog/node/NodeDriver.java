@@ -85,8 +85,9 @@ final class NodeDriver implements NodeEnvironment {
             () -> core.getTable().getClusterVersion() >= ClusterVersion.RELEASE_1_2);
     peerSender = new PeerSender(runtime, replicationChannels);
     pollSender = new PollSender(runtime, this::handlePollReply, core::handleControllerDisconnect);
-    var backend = new NodeBackend(runtime, core);
-    clientListener = new ClientListener(ClientPort.createPort(runtime), clientLoops, _ -> backend);
+    ClientPort clientPort = ClientPort.createPort(runtime);
+    var backend = new NodeBackend(runtime, clientPort, core);
+    clientListener = new ClientListener(clientPort, clientLoops, _ -> backend);
     relayRoutes =
         RelayRoutes.createForNode(
             descriptor,

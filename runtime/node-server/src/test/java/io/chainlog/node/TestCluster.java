@@ -9,6 +9,7 @@ import io.chainlog.replication.node.NodeEnvironment;
 import io.chainlog.transport.security.SecurityConfig;
 import io.chainlog.transport.security.SecurityContext;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -86,7 +87,13 @@ final class TestCluster implements AutoCloseable {
     await().atMost(Duration.ofMinutes(1)).until(() -> isActive(nodeId));
   }
 
+  /** A node uses this directory, if it exists, instead of the cluster's. */
+  static Path getSecurityDirectory(Path directory, String nodeId) {
+    return directory.resolve(nodeId + "-security");
+  }
+
   private void startNode(String nodeId, int maxPayloadBytes) throws IOException {
+    Path securityDirectory = getSecurityDirectory(directory, nodeId);
     var config =
         new NodeConfig(
             nodeId,
@@ -98,7 +105,9 @@ final class TestCluster implements AutoCloseable {
             "",
             "",
             "",
-            security.getConfig(),
+            Files.exists(securityDirectory)
+                ? new SecurityConfig(securityDirectory, false)
+                : security.getConfig(),
             maxPayloadBytes,
             1,
             NodeEnvironment.DEFAULT_COPY_DEADLINE,

@@ -140,7 +140,7 @@ final class LateClients {
     // A gateway reports only a wait that its link to this member does not share.
     late.acceptsSingleWatcher =
         (isGateway || (isServer && watcherCount <= 1)) && waitedNanos >= SINGLE_SERVER_NANOS;
-    recordWait(late, client, waitedNanos, nowNanos);
+    recordWait(late, client.getDeviceKey(), waitedNanos, nowNanos);
   }
 
   /** No queue that the client has measured explains its wait, so it may not reach the head. */
@@ -166,9 +166,9 @@ final class LateClients {
     rejections.recordReport(waitedNanos, nowNanos);
   }
 
-  void recordRouteQuery(Object client, long nowNanos) {
+  void recordRouteQuery(ClientConnection client, long nowNanos) {
     if (routeQueryCounts.merge(client, 1, Integer::sum) >= LATE_ROUTE_QUERY_COUNT) {
-      recordWait(lateDevices, client, CONFIRMATION_NANOS, nowNanos);
+      recordWait(lateDevices, client.getDeviceKey(), CONFIRMATION_NANOS, nowNanos);
       recordUnservedClient(CONFIRMATION_NANOS, nowNanos);
     }
   }

@@ -24,6 +24,12 @@ public interface ClientBackend {
   /** Whoever relays the request to the controllers checks that the session allows it. */
   void handleAdmin(ClientConnection client, ClientSession session, Request.Admin request);
 
+  /** The client says that the head rejects the token of {@code session}. */
+  default void handleRejectionReport(
+      ClientConnection client, ClientSession session, Request.ReportLateAppend report) {
+    handleRequest(client, report);
+  }
+
   void handleClientClose(ClientConnection client);
 
   /**

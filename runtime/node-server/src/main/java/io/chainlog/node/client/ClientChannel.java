@@ -88,6 +88,15 @@ final class ClientChannel implements ClientConnection {
     return session.credential().id();
   }
 
+  /** A fleet can share only a credential for a prefix of client ids. */
+  @Override
+  public Object getDeviceKey() {
+    return session.token().isEmpty()
+            || session.credential().permissions().clientIdPattern().endsWith("*")
+        ? this
+        : getPrincipal();
+  }
+
   @Override
   public @Nullable ForwardedStreams findForwardedStreams() {
     return forwardedStreams;

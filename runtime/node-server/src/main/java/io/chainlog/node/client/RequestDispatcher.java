@@ -132,7 +132,11 @@ final class RequestDispatcher {
                 core.getTable().createRoute(poll.logId())));
       }
     } else if (!secured || authorizeRequest(client, request)) {
-      core.handleRequest(client, request);
+      if (request instanceof Request.ReportLateAppend report && report.isRejected()) {
+        core.handleRejectionReport(client, client.getSession(), report);
+      } else {
+        core.handleRequest(client, request);
+      }
     }
   }
 

@@ -456,20 +456,16 @@ class DetectionScenarioTest extends LoadScenario {
 
   @RepeatedTest(1)
   @ExpectedFailure(bug = "false-late-reports", message = "head after false reports")
-  void keepsBusyHeadIfAClientWithoutAppendsReportsRejections() {
-    startBusyChain();
+  void keepsIdleHeadIfAClientWithoutAppendsReportsAWait() {
+    startChain(3);
     var reporter = new WireClient(cluster, "reporting-client");
     String address = SimulatedCluster.formatAddress(nodeA.getName());
 
-    runLoad(
-        7_000,
-        elapsedMs -> {
-          if (elapsedMs % 500 == 0) {
-            reporter.sendRequest(
-                nodeB,
-                id -> new Request.ReportLateAppend(id, LOG_ID, address, 500, false, true, false));
-          }
-        });
+    for (int index = 0; index < 20; index++) {
+      reporter.sendRequest(
+          nodeB, id -> new Request.ReportLateAppend(id, LOG_ID, address, 500, false));
+      runFor(100);
+    }
 
     assertThat(getMembers().getFirst()).as("head after false reports").isEqualTo(nodeA);
   }

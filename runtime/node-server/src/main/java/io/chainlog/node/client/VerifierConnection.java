@@ -1,9 +1,8 @@
-package io.chainlog.gatewayserver;
+package io.chainlog.node.client;
 
 import io.chainlog.cluster.NodeDescriptor;
 import io.chainlog.cluster.NodeIdentity;
 import io.chainlog.cluster.peer.PeerHandshake;
-import io.chainlog.node.client.ClientPort;
 import io.chainlog.node.runtime.NodeLoop;
 import io.chainlog.platform.EventLoops;
 import io.chainlog.transport.FrameDecoder;
@@ -14,8 +13,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.util.function.Consumer;
 
-/** A gateway's connection to one node that verifies tokens. It is confined to one loop. */
-final class VerifierConnection {
+/** A connection to one node that verifies tokens. It is confined to one loop. */
+public final class VerifierConnection {
   private final Consumer<VerifierConnection> acceptListener;
   private final Consumer<CredentialVerdict> verdictListener;
   private final Channel channel;
@@ -23,7 +22,7 @@ final class VerifierConnection {
   private boolean isClosed;
 
   /** Neither listener runs inside this call, or after {@link #closeConnection}. */
-  VerifierConnection(
+  public VerifierConnection(
       ClientPort port,
       NodeLoop loop,
       NodeDescriptor node,
@@ -59,22 +58,22 @@ final class VerifierConnection {
             });
   }
 
-  boolean isOpen() {
+  public boolean isOpen() {
     return channel.isOpen();
   }
 
-  boolean isAccepted() {
+  public boolean isAccepted() {
     return isAccepted;
   }
 
   /** Any thread may call this. */
-  void sendQuestion(long id, String token) {
+  public void sendQuestion(long id, String token) {
     ByteBuf frame = channel.alloc().buffer();
     CredentialVerdict.encodeQuestion(id, token, frame);
     var _ = channel.writeAndFlush(frame);
   }
 
-  void closeConnection() {
+  public void closeConnection() {
     isClosed = true;
     if (channel.isOpen() && channel.isRegistered()) {
       EventLoops.abortChannel(channel);
