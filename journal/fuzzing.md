@@ -15,6 +15,16 @@ the parser's own error type, on a hang and on exhausted memory. The storage file
 | HTTP batches | `BatchParserFuzzTest` | 2,878,464 | None |
 | Records of the disk queue | `QueuedEventFuzzTest` | 48,767,737 after the fix | The 29th input, with a valid checksum and a topic longer than its record, threw `BufferUnderflowException` |
 
+Three tests use seeded edits instead of Jazzer:
+
+| Subject | Test | Inputs | Findings |
+| --- | --- | --- | --- |
+| Values of admin requests, at a controller | `AdminRequestFuzzTest` | 600 for each seed | See [null-config-stops-controllers](bugs/null-config-stops-controllers.md) |
+| Archived objects, summaries and documents, at four readers | `ArchiveFuzzTest` | 500 | None. Digests stop each edit before the parsers, so content with a forged digest is not covered. |
+| Verdicts that a gateway gets from a node | `CredentialVerdictFuzzTest` | 20,000 | An unknown reason threw `IllegalArgumentException` |
+
+A gateway's other messages are client requests and responses, which `CodecFuzzTest` covers.
+
 Not fuzzed: what libraries parse (HTTP framing, TLS, PEM, credentials, the Raft log, properties files) and workload files.
 Configuration files, workloads, HTTP batches and the input of `append` were instead rewritten in 101 ways in which editors
 and other systems save them, such as other line endings and byte order marks. Each variant gave the same result or an error.

@@ -2,6 +2,7 @@ package io.chainlog.transport.security;
 
 import io.chainlog.protocol.Fields;
 import io.chainlog.protocol.FrameFormat;
+import io.chainlog.protocol.MalformedDataException;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -73,8 +74,15 @@ public record CredentialVerdict(
               generation,
               reason.isEmpty()
                   ? null
-                  : new AuthenticationException(
-                      AuthenticationException.Reason.valueOf(reason), message, isFinal));
+                  : new AuthenticationException(parseReason(reason), message, isFinal));
         });
+  }
+
+  private static AuthenticationException.Reason parseReason(String name) {
+    try {
+      return AuthenticationException.Reason.valueOf(name);
+    } catch (IllegalArgumentException _) {
+      throw new MalformedDataException("verdict has the unknown reason=" + name);
+    }
   }
 }
