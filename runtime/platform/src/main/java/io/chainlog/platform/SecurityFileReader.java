@@ -63,7 +63,12 @@ public final class SecurityFileReader {
 
   /** Returns the non-blank lines of {@code file}, stripped and without byte-order marks. */
   public static List<String> readLines(Path file) throws IOException {
-    String text = readString(file, StandardCharsets.UTF_8).replace("\uFEFF", "");
+    return splitLines(file, readString(file, StandardCharsets.UTF_8));
+  }
+
+  /** Like {@link #readLines}, for the {@code content} that the caller has read from the file. */
+  public static List<String> splitLines(Path file, String content) throws IOException {
+    String text = content.replace("\uFEFF", "");
     if (text.lines().count() > MAX_LINE_COUNT) {
       throw new IOException(
           "security file %s exceeds maxLineCount=%d, which depends on the heap"

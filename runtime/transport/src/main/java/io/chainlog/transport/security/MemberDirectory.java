@@ -3,7 +3,9 @@ package io.chainlog.transport.security;
 import io.chainlog.platform.DurableFiles;
 import io.chainlog.platform.SecurityFileReader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -30,13 +32,16 @@ final class MemberDirectory {
   private final Path revocationFile;
   private final ReloadableValue<TlsMaterial> tls;
   private final ReloadableValue<List<byte[]>> credentialKeys;
-  private final ReloadableValue<Set<String>> revokedIds;
+  private final ReloadableValue<RevocationList> revokedIds;
   private final AtomicInteger keyGeneration = new AtomicInteger();
   private final AtomicInteger revocationGeneration = new AtomicInteger();
   private volatile String memberToken;
 
-  /** The marker of {@link #trackRevocations}, until it exists. */
-  private @Nullable Path absentMarkerFile;
+  /** The marker of {@link #trackRevocations}. */
+  private @Nullable Path markerFile;
+
+  /** The contents of {@code markerFile}, or null until it exists. */
+  private @Nullable RevocationList recordedRevocations;
 
   private Instant nextWarningTime = Instant.MIN;
 
@@ -60,7 +65,7 @@ final class MemberDirectory {
             keyFile);
     revocationFile = directory.resolve(SecurityFiles.REVOKED_CREDENTIALS);
     revokedIds =
-        new ReloadableValue<>(() -> SecurityFiles.readRevokedIds(revocationFile), revocationFile);
+        new ReloadableValue<>(() -> SecurityFiles.readRevocations(revocationFile), revocationFile);
     memberToken = signMemberToken();
   }
 
@@ -81,7 +86,7 @@ final class MemberDirectory {
   }
 
   boolean isRevoked(Credential credential) {
-    return revokedIds.getValue().contains(SecurityFiles.normalizeId(credential.id()));
+    return revokedIds.getValue().ids().contains(SecurityFiles.normalizeId(credential.id()));
   }
 
   String getMemberToken() {
@@ -89,28 +94,49 @@ final class MemberDirectory {
   }
 
   /**
-   * Creates {@code markerFile} once a credential is revoked, and throws if it exists without the
-   * revocation file. That file is optional, so nothing else shows its deletion to a new process.
+   * Keeps a copy of the revocation file in {@code markerFile} once a credential is revoked, and
+   * throws if the file is now absent or truncated. Nothing else shows that to a new process.
    */
   synchronized void trackRevocations(Path markerFile) throws IOException {
-    if (!DurableFiles.isPresent(markerFile)) {
-      absentMarkerFile = markerFile;
-      recordRevocations();
-    } else if (revokedIds.getValue().isEmpty() && !DurableFiles.isPresent(revocationFile)) {
-      throw new IOException(
-          revocationFile
-              + " is absent, but this server has had revocations; copy it again, or create it with a # comment to revoke nothing");
+    RevocationList current = revokedIds.getValue();
+    if (DurableFiles.isPresent(markerFile)) {
+      if (current.ids().isEmpty() && !DurableFiles.isPresent(revocationFile)) {
+        throw new IOException(
+            revocationFile
+                + " is absent, but this server has had revocations; copy it again, or create it with a # comment to revoke nothing");
+      }
+      recordedRevocations = readMarker(markerFile);
+      current.checkNotTruncated(revocationFile, recordedRevocations);
+    }
+    this.markerFile = markerFile;
+    recordRevocations();
+  }
+
+  private static RevocationList readMarker(Path markerFile) {
+    try {
+      return SecurityFiles.readRevocations(markerFile);
+    } catch (IOException e) {
+      LOGGER.warn("Replacing markerFile={}: {}", markerFile, e.toString());
+      return new RevocationList("", Set.of());
     }
   }
 
   /** After a failure, as on a full disk, each reload tries again. */
   private void recordRevocations() {
-    if (absentMarkerFile != null && !revokedIds.getValue().isEmpty()) {
+    RevocationList current = revokedIds.getValue();
+    boolean isOutdated =
+        recordedRevocations == null
+            ? !current.ids().isEmpty()
+            : !current.text().isEmpty() && !current.text().equals(recordedRevocations.text());
+    if (markerFile != null && isOutdated) {
       try {
-        DurableFiles.writeFile(absentMarkerFile, new byte[0]);
-        absentMarkerFile = null;
+        DurableFiles.writeFile(
+            markerFile,
+            current.text().getBytes(StandardCharsets.UTF_8),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        recordedRevocations = current;
       } catch (IOException e) {
-        LOGGER.debug("Cannot create markerFile={}: {}", absentMarkerFile, e.toString());
+        LOGGER.debug("Cannot write markerFile={}: {}", markerFile, e.toString());
       }
     }
   }
@@ -151,14 +177,15 @@ final class MemberDirectory {
   }
 
   /** An interrupted copy must not make every revoked credential valid. */
-  private void checkRevocationsPresent(Set<String> loadedIds) throws IOException {
-    if (loadedIds.isEmpty() && !revokedIds.getValue().isEmpty()) {
+  private void checkRevocationsPresent(RevocationList loaded) throws IOException {
+    if (loaded.ids().isEmpty() && !revokedIds.getValue().ids().isEmpty()) {
       List<String> lines = SecurityFileReader.readLines(revocationFile);
       if (lines.isEmpty() || !lines.stream().allMatch(line -> line.startsWith("#"))) {
         throw new IOException(
             revocationFile + " is empty; to remove all revocations, leave a # comment in it");
       }
     }
+    loaded.checkNotTruncated(revocationFile, revokedIds.getValue());
   }
 
   /** The files of an unrelated authority would make this process reject every peer and client. */

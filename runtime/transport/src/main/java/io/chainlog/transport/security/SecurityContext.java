@@ -94,7 +94,7 @@ public final class SecurityContext implements AutoCloseable {
     return context;
   }
 
-  /** Refuses a start without the revocation file, if {@code dataDirectory} has run with one. */
+  /** Refuses a start without the whole revocation file with which {@code dataDirectory} has run. */
   public void trackRevocations(Path dataDirectory) throws IOException {
     if (member != null) {
       member.trackRevocations(dataDirectory.resolve("has-revocations"));

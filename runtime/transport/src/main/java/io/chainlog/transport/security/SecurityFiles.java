@@ -3,6 +3,7 @@ package io.chainlog.transport.security;
 import io.chainlog.platform.SecurityFileReader;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -80,11 +81,16 @@ public final class SecurityFiles {
    * its comment counts, because a comment, a quote or a separator must not leave a credential
    * valid. An empty or zeroed file is refused, because an interrupted copy leaves one.
    */
-  static Set<String> readRevokedIds(Path file) throws IOException {
+  static RevocationList readRevocations(Path file) throws IOException {
     if (Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
-      return Set.of();
+      return new RevocationList("", Set.of());
     }
-    List<String> lines = SecurityFileReader.readLines(file);
+    String text = SecurityFileReader.readString(file, StandardCharsets.UTF_8);
+    return new RevocationList(text, parseRevokedIds(file, text));
+  }
+
+  private static Set<String> parseRevokedIds(Path file, String text) throws IOException {
+    List<String> lines = SecurityFileReader.splitLines(file, text);
     if (lines.isEmpty() || lines.stream().anyMatch(line -> line.contains("\0"))) {
       throw new IOException(
           file

@@ -11,6 +11,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.TopicNames;
+import io.chainlog.testkit.ExpectedFailure;
 import io.chainlog.transport.security.AuthenticationException.Reason;
 import io.chainlog.transport.security.Permissions.Action;
 import java.io.IOException;
@@ -329,20 +330,20 @@ class CredentialTest {
     long heapBytes = Runtime.getRuntime().maxMemory();
     Path file = directory.resolve("ids");
     Files.writeString(file, "\n".repeat((int) (heapBytes / 1024) + 1));
-    assertThatThrownBy(() -> SecurityFiles.readRevokedIds(file))
+    assertThatThrownBy(() -> SecurityFiles.readRevocations(file))
         .hasMessageContaining("maxLineCount");
 
     try (var sparseFile = new RandomAccessFile(file.toFile(), "rw")) {
       sparseFile.setLength(heapBytes / 16 + 1);
     }
-    assertThatThrownBy(() -> SecurityFiles.readRevokedIds(file)).hasMessageContaining("maxBytes");
+    assertThatThrownBy(() -> SecurityFiles.readRevocations(file)).hasMessageContaining("maxBytes");
   }
 
   @Test
   void ignoresIdsInATrailingComment() throws IOException {
     Path file =
         Files.writeString(directory.resolve("ids"), "old  # replaced by new\ntruck #7 # lost");
-    assertThat(SecurityFiles.readRevokedIds(file))
+    assertThat(SecurityFiles.readRevocations(file).ids())
         .contains("old", "truck #7")
         .doesNotContain("new");
   }
@@ -481,6 +482,80 @@ class CredentialTest {
     try (var restarted = SecurityContext.loadContext(security.getConfig())) {
       restarted.trackRevocations(dataDirectory);
       assertThat(restarted.authenticateClient(issued.token()).id()).isEqualTo(issued.claims().id());
+    }
+  }
+
+  @Test
+  void liftsNoRevocationThroughATruncatedFile() throws Exception {
+    Path dataDirectory = Files.createDirectory(directory.resolve("data"));
+    security.trackRevocations(dataDirectory);
+    var issued = authority.issueCredential(TRUCK, VALIDITY);
+    Path file = Files.writeString(memberDirectory.resolve("revoked-credentials"), "# lost\nid-1\n");
+    security.reloadIfChanged();
+    String text = Files.readString(file) + issued.claims().id();
+    Files.writeString(file, text);
+    security.reloadIfChanged();
+
+    for (int length = 1; length < text.length(); length++) {
+      Files.writeString(file, text.substring(0, length));
+      security.reloadIfChanged();
+
+      assertRefused(issued.token(), "revoked");
+      assertThat(security.findStatus().orElseThrow().hasReloadFailure()).isTrue();
+      assertThatThrownBy(() -> authenticateAfterRestart(dataDirectory, issued.token()))
+          .hasMessageContaining("truncated copy");
+    }
+  }
+
+  @Test
+  void liftsTheLastRevocationWithANewComment() throws Exception {
+    Path dataDirectory = Files.createDirectory(directory.resolve("data"));
+    security.trackRevocations(dataDirectory);
+    var issued = authority.issueCredential(TRUCK, VALIDITY);
+    Path file = memberDirectory.resolve("revoked-credentials");
+    Files.writeString(file, "id-1\n" + issued.claims().id() + "\n");
+    security.reloadIfChanged();
+
+    for (String text : List.of("id-1\n# found\n", "id-1\n")) {
+      Files.writeString(file, text);
+      security.reloadIfChanged();
+
+      assertThat(security.authenticateClient(issued.token())).isEqualTo(issued.claims());
+      assertThat(authenticateAfterRestart(dataDirectory, issued.token()))
+          .isEqualTo(issued.claims());
+    }
+  }
+
+  @Test
+  void replacesACorruptCopyOfTheRevocationFile() throws Exception {
+    Path dataDirectory = Files.createDirectory(directory.resolve("data"));
+    Path markerFile = Files.write(dataDirectory.resolve("has-revocations"), new byte[] {0, -1});
+    Files.writeString(memberDirectory.resolve("revoked-credentials"), "id-1\n");
+
+    authenticateAfterRestart(dataDirectory, authority.issueCredential(TRUCK, VALIDITY).token());
+
+    assertThat(markerFile).hasContent("id-1\n");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "deleted-revocation-file", message = "failure of a revoked token")
+  void acceptsNoRevokedTokenAfterTheLossOfTheFileAndTheDataDirectory() throws Exception {
+    var issued = authority.issueCredential(TRUCK, VALIDITY);
+    Path file =
+        Files.writeString(memberDirectory.resolve("revoked-credentials"), issued.claims().id());
+    security.reloadIfChanged();
+    Files.delete(file);
+    Path dataDirectory = Files.createDirectory(directory.resolve("new-data"));
+
+    assertThat(catchThrowable(() -> authenticateAfterRestart(dataDirectory, issued.token())))
+        .as("failure of a revoked token")
+        .isNotNull();
+  }
+
+  private Credential authenticateAfterRestart(Path dataDirectory, String token) throws Exception {
+    try (var restarted = SecurityContext.loadContext(security.getConfig())) {
+      restarted.trackRevocations(dataDirectory);
+      return restarted.authenticateClient(token);
     }
   }
 
