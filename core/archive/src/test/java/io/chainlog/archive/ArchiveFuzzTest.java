@@ -13,6 +13,7 @@ import io.chainlog.cluster.archive.ArchivedIds;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -71,7 +72,7 @@ class ArchiveFuzzTest extends ArchiveFixture {
     assertThat(failureCount).isPositive();
   }
 
-  private TreeSet<Long> readRequestIds() {
+  private Set<Long> readRequestIds() {
     var requestIds = new TreeSet<Long>();
     for (long offset = log.getEndOffset(); offset > 0; ) {
       ArchivedIds ids =
