@@ -13,9 +13,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 from .connection import logger
-from .pages import read_integer
+from .pages import TABLE_INTERIOR, TABLE_LEAF, PageReader, read_integer
 from .repair import install_replacement, write_replacement
-from .schema import EventRow, Owner
+from .schema import EVENTS_ROOT_PAGE, EventRow, Owner
 
 # Each transaction first increments PRAGMA user_version, and each open sets it at random.
 VERSION_MODULUS = 2**31
@@ -95,14 +95,20 @@ def merge_unexplained_events(path: str, wal: bytes, last_request_id: int) -> boo
     """
     mentioned_ids = {int(digits) for digits in re.findall(rb'{"request_id":(\d{1,18}),', wal)}
     with open_view(path, WITHOUT_WAL) as before, open_view(path, WITH_WAL) as after:
-        file_ids = before.execute("SELECT request_id FROM events")
-        known_id = max((each for (each,) in file_ids if each in mentioned_ids), default=-1)
+        # Each process starts at a random id, so only this file's WAL continues its ids.
+        query = "SELECT last_request_id + 1 FROM outbox"
+        if any(each in mentioned_ids for (each,) in before.execute(query)):
+            return False
+        known_id = find_known_id(before, after, mentioned_ids)
+        # A resent event has a new id, so the log would not recognize its repeat.
+        query = "SELECT request_id FROM events WHERE error_code IS NOT NULL AND request_id > ?"
+        undeliverable_ids = {each for (each,) in before.execute(query, (known_id,))}
+        is_foreign = is_dropped_with_another_event(path, undeliverable_ids, mentioned_ids)
 
         def list_dropped_rows() -> Iterator[EventRow]:
-            for row in before.execute("SELECT * FROM events WHERE request_id > ?", (known_id,)):
-                query = "SELECT 1 FROM events WHERE request_id = ?"
-                if not after.execute(query, row[:1]).fetchone():
-                    yield EventRow(*row).mark_recovered()
+            query = "SELECT * FROM events WHERE request_id > ? AND (? OR error_code IS NULL)"
+            for row in before.execute(query, (known_id, is_foreign)):
+                yield EventRow(*row).mark_recovered()
 
         def list_rows() -> Iterator[EventRow]:
             yield from list_dropped_rows()
@@ -116,6 +122,36 @@ def merge_unexplained_events(path: str, wal: bytes, last_request_id: int) -> boo
         write_replacement(path, owner, last_request_id, list_rows())
     install_replacement(path)
     return True
+
+
+def find_known_id(
+    before: sqlite3.Connection, after: sqlite3.Connection, mentioned_ids: set[int]
+) -> int:
+    """Returns the file's highest request id that the WAL mentions or keeps, or -1."""
+    query = "SELECT 1 FROM events WHERE request_id = ?"
+    with closing(before.execute("SELECT request_id FROM events ORDER BY request_id DESC")) as rows:
+        for (request_id,) in rows:
+            if request_id in mentioned_ids or after.execute(query, (request_id,)).fetchone():
+                return int(request_id)
+    return -1
+
+
+def is_dropped_with_another_event(
+    path: str, undeliverable_ids: set[int], mentioned_ids: set[int]
+) -> bool:
+    """Returns whether the WAL is another file's.
+
+    A resend or a discard deletes one event, so its transaction mentions the others of that page.
+    """
+    if not undeliverable_ids:
+        return False
+    with open(path, "rb") as file:
+        pages = PageReader(file)
+        for number in pages.walk_tree(EVENTS_ROOT_PAGE, TABLE_INTERIOR, TABLE_LEAF).page_numbers:
+            dropped_ids = {cell.row_id for cell in pages.read_cells(number)} - mentioned_ids
+            if len(dropped_ids) > 1 and dropped_ids & undeliverable_ids:
+                return True
+    return False
 
 
 def check_unlocked(path: str) -> None:

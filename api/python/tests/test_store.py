@@ -89,6 +89,9 @@ class StoreTestCase(unittest.TestCase):
             store.record_results(list(lines), {})
         return sent_ids
 
+    def list_undeliverable_ids(self, store):
+        return [each.request_id for each in store.list_undeliverable_events()]
+
 
 class EventStoreTest(StoreTestCase):
     def test_rolls_back_its_own_hot_journal(self):
@@ -140,19 +143,48 @@ class EventStoreTest(StoreTestCase):
             self.assertEqual(self.drain_store(store), expected_ids + wal_ids)
 
     def test_reports_no_recovered_event_that_was_sent_and_trimmed(self):
-        self.create_wal_file("outbox.db", [1], wal_ids=[2], deleted_id=1)
+        self.create_wal_file("outbox.db", [1], wal_ids=[12], deleted_id=1)
         expired = ChainlogError("REQUEST_EXPIRED", "trimmed")
 
         with self.open_store() as store:
-            self.assertEqual(list(store.read_batch(1 << 16)), [1, 2])
-            self.assertEqual(store.record_results([], {1: expired, 2: expired}), {2: expired})
-            self.assertEqual([each.request_id for each in store.list_undeliverable_events()], [2])
+            self.assertEqual(list(store.read_batch(1 << 16)), [1, 12])
+            self.assertEqual(store.record_results([], {1: expired, 12: expired}), {12: expired})
+            self.assertEqual(self.list_undeliverable_ids(store), [12])
 
-    def test_repeats_no_event_before_one_that_the_own_wal_has(self):
-        self.create_wal_file("outbox.db", [1, 2], wal_ids=[3], deleted_id=1)
+    def test_lists_no_event_again_that_the_own_wal_has_resent(self):
+        for file_ids in ([2], [1, 2]):
+            self.create_wal_file("outbox.db", file_ids, [12], deleted_id=2, refused_id=2)
+
+            with self.subTest(file_ids=file_ids), self.open_store() as store:
+                self.assertEqual(self.list_undeliverable_ids(store), [])
+                self.assertEqual(self.drain_store(store), [*file_ids[:-1], 12])
+
+    def test_keeps_an_undeliverable_event_of_a_backup_beside_a_foreign_wal(self):
+        self.check_undeliverable_event_of_backup([1, 2])
+
+    @unittest.expectedFailure  # outbox-wal-of-1.2.0
+    def test_keeps_the_only_event_of_a_backup_if_it_is_undeliverable(self):
+        self.check_undeliverable_event_of_backup([2])
+
+    def check_undeliverable_event_of_backup(self, file_ids):
+        self.create_wal_file("backup.db", file_ids, refused_id=2)
+        self.create_wal_file("outbox.db", [11], wal_ids=[12])
+        shutil.copy(self.path.with_name("backup.db"), self.path)
 
         with self.open_store() as store:
-            self.assertEqual(self.drain_store(store), [2, 3])
+            self.assertEqual(self.list_undeliverable_ids(store), [2])
+
+    def test_repeats_no_event_if_the_wal_continues_the_ids_of_its_file(self):
+        self.create_wal_file("outbox.db", [1], wal_ids=[2], deleted_id=1)
+
+        with self.open_store() as store:
+            self.assertEqual(self.drain_store(store), [2])
+
+    def test_repeats_no_event_before_one_that_the_own_wal_has(self):
+        self.create_wal_file("outbox.db", [1, 2], wal_ids=[13], deleted_id=1)
+
+        with self.open_store() as store:
+            self.assertEqual(self.drain_store(store), [2, 13])
 
     def test_leaves_the_wal_of_a_running_process_of_release_1_2(self):
         self.create_wal_file("outbox.db", [1], wal_ids=[2], deleted_id=1)
@@ -185,13 +217,18 @@ class EventStoreTest(StoreTestCase):
         with self.open_store() as store:
             self.assertEqual(self.drain_store(store), request_ids[2:] + later_ids)
 
-    def create_wal_file(self, name, file_ids, wal_ids=(), deleted_id=0):
+    def create_wal_file(self, name, file_ids, wal_ids=(), deleted_id=0, refused_id=0):
         """Writes as release 1.2.0 does. With wal_ids, the device is killed and leaves its WAL."""
         path = self.path.with_name("running.db")
         with closing(sqlite3.connect(path)) as database:
             database.executescript("PRAGMA journal_mode = WAL; PRAGMA secure_delete = ON")
             create_tables(database, Owner("default", CLIENT_ID))
             insert_events(database, file_ids)
+            with database:
+                database.execute(
+                    "UPDATE events SET error_code = 'REFUSED', message = '' WHERE request_id = ?",
+                    (refused_id,),
+                )
             database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
             database.execute("DELETE FROM events WHERE request_id = ?", (deleted_id,))
             insert_events(database, wal_ids)
@@ -230,9 +267,6 @@ class CorruptFileTest(StoreTestCase):
 
     def find_event_page(self, request_id):
         return self.content.rindex(b'{"request_id":%d,' % request_id) // PAGE_BYTES
-
-    def list_undeliverable_ids(self, store):
-        return [each.request_id for each in store.list_undeliverable_events()]
 
     def check_events(self, store, max_lost_count):
         sent_ids, lost_ids = self.drain_store(store), self.list_undeliverable_ids(store)

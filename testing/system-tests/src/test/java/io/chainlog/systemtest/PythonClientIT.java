@@ -38,7 +38,8 @@ final class PythonClientIT {
       Process tests = builder.start();
       try {
         boolean hasExited = tests.waitFor(3 * Clusters.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-        assertThat(Files.readString(outputFile)).contains("test_keeps_every_field", "\nOK\n");
+        assertThat(Files.readString(outputFile))
+            .contains("test_keeps_every_field", "\nOK (expected failures=1)\n");
         assertThat(hasExited).isTrue();
       } finally {
         tests.destroyForcibly();
