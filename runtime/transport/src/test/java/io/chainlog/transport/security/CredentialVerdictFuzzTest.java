@@ -6,6 +6,7 @@ import io.chainlog.protocol.MalformedDataException;
 import io.chainlog.transport.security.AuthenticationException.Reason;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -13,8 +14,9 @@ class CredentialVerdictFuzzTest {
   @Test
   void decodesOrRejectsSeededEditsAndAcceptsNoRefusedToken() {
     var random = new Random(1);
+    List<Reason> reasons = List.of(Reason.values());
     for (int trial = 0; trial < 20_000; trial++) {
-      Reason reason = Reason.values()[random.nextInt(Reason.values().length)];
+      Reason reason = reasons.get(random.nextInt(reasons.size()));
       ByteBuf frame =
           new CredentialVerdict(trial, 1, new AuthenticationException(reason, "refused"))
               .encodeVerdict(Unpooled.buffer());
