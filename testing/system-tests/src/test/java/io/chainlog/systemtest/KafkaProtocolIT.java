@@ -270,6 +270,20 @@ final class KafkaProtocolIT {
         .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
   }
 
+  /** After a broken connection, Sarama merges its unanswered batch with new records. */
+  @Test
+  void confirmsNoNewRecordInTheRetryOfATrimmedBatch() throws Exception {
+    startCluster(1, 1);
+    socket.callApi(new ApiVersionsRequestData(), 0, new ApiVersionsResponseData());
+    produceUntilStored(0, 0, "first");
+    runCommand("log trim --log 0 --before 1 --yes");
+    Clusters.createWait("the trim")
+        .until(() -> produceValue(0, 0, "first") == Errors.DUPLICATE_SEQUENCE_NUMBER);
+
+    assertThat(Errors.forCode(sendBatch(createRequest(0, 0, "first", "new")).errorCode()))
+        .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
   @Test
   void givesNoRecordOfATrimmedBatchAValidOffset() throws Exception {
     startCluster(1, 1);

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,6 +222,7 @@ final class ProducerStream {
                                         ? previousFailure
                                         : failure))
                         .thenCompose(_ -> attempt.get()))
+        .exceptionallyCompose(failure -> checkExpiredBatch(failure, requestId, entries))
         .thenApplyAsync(
             offset -> {
               guard.recordAcknowledgement(requestId, entries, header.maxTimestampMs());
@@ -231,5 +233,29 @@ final class ProducerStream {
               return offset;
             },
             cluster.loop());
+  }
+
+  /**
+   * The head reports {@code REQUEST_EXPIRED} if any id of the batch is trimmed, and producers take
+   * that as the success of all its records. Sarama's retry can add new records to stored ones, and
+   * then fails as it does without a trim.
+   */
+  private CompletableFuture<Long> checkExpiredBatch(
+      Throwable failure, long firstId, byte[] entries) {
+    if (ChainlogException.findErrorCode(failure) != ErrorCode.REQUEST_EXPIRED) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    long lastId = firstId + EntryGroups.streamEntryIndexes(entries).count() - 1;
+    return cluster
+        .getClient()
+        .getHighestRequestId(log, clientId)
+        .thenCompose(
+            highestId ->
+                CompletableFuture.failedFuture(
+                    SequenceNumbers.reachesInEpoch(highestId, lastId)
+                        ? failure
+                        : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.exception(
+                            "the batch repeats trimmed records, and its lastId=%d may be new: highestId=%d"
+                                .formatted(lastId, highestId))));
   }
 }

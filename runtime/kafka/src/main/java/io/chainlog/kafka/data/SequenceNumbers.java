@@ -33,6 +33,11 @@ final class SequenceNumbers {
     return requestId >> EPOCH_SHIFT < epoch;
   }
 
+  /** Returns whether {@code highestId} is {@code requestId} or a later id of the same epoch. */
+  static boolean reachesInEpoch(long highestId, long requestId) {
+    return highestId >= requestId && highestId >> EPOCH_SHIFT == requestId >> EPOCH_SHIFT;
+  }
+
   /** Returns the number of ids in the epoch of {@code requestId}, up to and including it. */
   static long countEpochIds(long requestId) {
     return (requestId & COUNTER_MASK) + 1;
