@@ -213,7 +213,7 @@ class ArchiveRestoreTest extends ArchiveFixture {
         .map(untilMs -> RestoreSource.selectSource(sources, untilMs).topic().topicId())
         .containsExactly(1L, 1L, 2L, 2L);
     assertThat(List.of(500L, 1500L, 2500L))
-        .map(untilMs -> sources.getLast().readSettings(untilMs).retentionMs())
+        .map(untilMs -> sources.getLast().readSettings(List.of(store), untilMs).retentionMs())
         .containsExactly(0L, 0L, 60_000L);
   }
 
@@ -257,14 +257,17 @@ class ArchiveRestoreTest extends ArchiveFixture {
     var newStore = new MemoryObjectStore();
     moved.uploadAll(newStore);
     log.appendBatches(3);
+    moved.archiveTimeMs = log.batches.getLast().getTimestampMs();
     log.uploadAll(store);
     var former = new RestoreSource(store, log.createJob().topic());
-    var latest = new RestoreSource(newStore, former.topic());
-    assertThat(latest.selectLonger(former, Long.MAX_VALUE)).isSameAs(former);
+    var latest = new RestoreSource(newStore, moved.createJob().topic());
+    assertThat(RestoreSource.selectArchive(List.of(latest, former), Long.MAX_VALUE))
+        .isSameAs(former);
 
     moved.appendGap(1000);
     moved.uploadAll(newStore);
-    assertThat(latest.selectLonger(former, Long.MAX_VALUE)).isSameAs(latest);
+    assertThat(RestoreSource.selectArchive(List.of(latest, former), Long.MAX_VALUE))
+        .isSameAs(latest);
   }
 
   @Test
@@ -283,8 +286,65 @@ class ArchiveRestoreTest extends ArchiveFixture {
     var former = new RestoreSource(store, log.createJob().topic());
     var latest = new RestoreSource(newStore, moved.createJob().topic());
 
-    assertThat(latest.selectLonger(former, untilMs)).isSameAs(former);
-    assertThat(latest.selectLonger(former, moved.archiveTimeMs + 1)).isSameAs(latest);
+    assertThat(RestoreSource.selectArchive(List.of(latest, former), untilMs)).isSameAs(former);
+    assertThat(RestoreSource.selectArchive(List.of(latest, former), moved.archiveTimeMs + 1))
+        .isSameAs(latest);
+  }
+
+  @Test
+  void selectsAnArchiveWithTheEntriesBetweenTwoMoves() {
+    log.appendBatches(3);
+    log.uploadAll(store);
+    log.trimOffset = 6;
+    var secondStore = new MemoryObjectStore();
+    ModelLog second = moveArchive(log, 2, secondStore);
+    long untilMs = second.batches.getLast().getTimestampMs() + 1;
+    var thirdStore = new MemoryObjectStore();
+    moveArchive(second, 3, thirdStore);
+    List<RestoreSource> archives =
+        RestoreSource.listSources(List.of(store, secondStore, thirdStore), "events");
+
+    assertThat(RestoreSource.selectArchive(archives, untilMs).store()).isSameAs(thirdStore);
+  }
+
+  @Test
+  void readsTheSettingsFromTheArchiveOfTheRestoredTime() {
+    storeSettings(1, 1000, 0, 1100);
+    var newStore = new MemoryObjectStore();
+    var archive = new ArchiveSettings("s3://new", 2, 3000, List.of(0L), List.of(), false);
+    TopicDescriptor moved =
+        new TopicDescriptor("events", 1, List.of(0), 3, 2, 0, 60_000).withArchive(archive);
+    StoredTopic.storeTopic(newStore, moved, 3100);
+    var source = new RestoreSource(newStore, moved);
+
+    assertThat(List.of(500L, 2000L, 4000L))
+        .map(untilMs -> source.readSettings(List.of(store, newStore), untilMs).retentionMs())
+        .containsExactly(0L, 0L, 60_000L);
+  }
+
+  @Test
+  void refusesToChooseBetweenArchivesThatTwoClustersHaveWritten() {
+    log.appendBatches(3);
+    ModelLog production = log.copyLog(3);
+    var drillStore = new MemoryObjectStore();
+    moveArchive(log, 2, drillStore);
+    production.appendBatches(1);
+    production.uploadAll(store);
+    List<RestoreSource> archives = RestoreSource.listSources(List.of(store, drillStore), "events");
+
+    assertThatThrownBy(() -> RestoreSource.selectArchive(archives, Long.MAX_VALUE))
+        .hasMessageContainingAll("two clusters", "--history 3", "--history 2");
+  }
+
+  /** Continues {@code source} with one batch, in a history that starts at its trim offset. */
+  private static ModelLog moveArchive(ModelLog source, long historyId, MemoryObjectStore target) {
+    ModelLog moved = source.copyLog(historyId);
+    moved.archiveStartOffset = moved.archivedOffset = moved.trimOffset;
+    moved.digest = "";
+    moved.archiveTimeMs = moved.createJob().timeMs();
+    moved.appendBatches(1);
+    moved.uploadAll(target);
+    return moved;
   }
 
   @Test

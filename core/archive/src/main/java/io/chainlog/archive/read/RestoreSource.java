@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param topic its newest settings
  */
 public record RestoreSource(ObjectStore store, TopicDescriptor topic) {
+  /** By which a head's timestamps can be ahead of the controllers' time. */
+  private static final long MAX_CLOCK_ERROR_MS = 5000;
+
   /** Returns the topics that have had {@code name}, the most recently archived first. */
   public static List<RestoreSource> listSources(List<ObjectStore> stores, String name) {
     return stores.stream()
@@ -50,15 +53,60 @@ public record RestoreSource(ObjectStore store, TopicDescriptor topic) {
         .findFirst();
   }
 
+  /** Returns the one of a topic's {@code archives} that it had at {@code timeMs}, or the oldest. */
+  private static RestoreSource findArchiveAt(List<RestoreSource> archives, long timeMs) {
+    return archives.size() == 1 || timeMs == Long.MAX_VALUE
+        ? archives.getFirst()
+        : archives.stream()
+            .filter(source -> source.readVersion(timeMs).archive().timeMs() < timeMs)
+            .max(Comparator.comparingLong(source -> source.readVersion(timeMs).archive().timeMs()))
+            .orElse(archives.getLast());
+  }
+
   /**
-   * Returns this source, or {@code earlier} if the topic has moved from there and that has more of
-   * the entries from before {@code untilMs}: the backlog has not been uploaded, or the topic was
-   * trimmed and moved after that time.
+   * Returns the newest of a topic's {@code archives} that has all entries from before {@code
+   * untilMs}. A later one lacks those of a backlog, and those that were trimmed before the move.
    *
-   * @throws IllegalArgumentException if each has entries that the other lacks
+   * @param archives in the order of {@link #listSources}
+   * @throws IllegalArgumentException if each of two has entries that the other lacks
    */
-  public RestoreSource selectLonger(RestoreSource earlier, long untilMs) {
-    boolean movedLater = untilMs != Long.MAX_VALUE && hasReplacedAfter(earlier, untilMs);
+  public static RestoreSource selectArchive(List<RestoreSource> archives, long untilMs) {
+    int startIndex = archives.indexOf(findArchiveAt(archives, untilMs));
+    RestoreSource selected = archives.get(startIndex);
+    for (RestoreSource earlier : archives.subList(startIndex + 1, archives.size())) {
+      selected.checkSoleWriter(earlier, untilMs);
+      selected = selected.selectLonger(earlier, untilMs, /* movedLater= */ false);
+    }
+    for (RestoreSource later : archives.subList(0, startIndex).reversed()) {
+      selected = later.selectLonger(selected, untilMs, /* movedLater= */ true);
+    }
+    return selected;
+  }
+
+  /** A drill that has resumed one archive cannot see that production writes another. */
+  private void checkSoleWriter(RestoreSource earlier, long untilMs) {
+    long moveTimeMs = topic.archive().timeMs() + MAX_CLOCK_ERROR_MS;
+    for (int index = 0; index < topic.logIds().size() && untilMs > moveTimeMs; index++) {
+      if (ArchiveGrowth.listEnds(earlier.store, locateLog(index)).stream()
+          .noneMatch(end -> end.timestampMs() > moveTimeMs)) {
+        continue;
+      }
+      ArchivedLog log = findNewestHistory(index);
+      ArchivedLog earlierLog = earlier.findNewestHistory(index);
+      if (log != null && earlierLog != null) {
+        throw new IllegalArgumentException(
+            "%s has entries of log %s from after a cluster took %s for it, so two clusters have archived it; select the first with --history %d, or the second with --history %d"
+                .formatted(
+                    earlier.store.getUrl(),
+                    earlierLog.getLocation(),
+                    store.getUrl(),
+                    earlierLog.getHistory().historyId(),
+                    log.getHistory().historyId()));
+      }
+    }
+  }
+
+  private RestoreSource selectLonger(RestoreSource earlier, long untilMs, boolean movedLater) {
     ArchivedLog longer = null;
     ArchivedLog shorter = null;
     for (int index = 0; index < topic.logIds().size(); index++) {
@@ -101,10 +149,18 @@ public record RestoreSource(ObjectStore store, TopicDescriptor topic) {
   }
 
   /** A later setting, such as a mistaken retention, may be the reason for the restore. */
-  public TopicDescriptor readSettings(long untilMs) {
-    return untilMs == Long.MAX_VALUE
-        ? topic
-        : readVersion(untilMs).withReservation(topic.reservation()).withArchive(topic.archive());
+  public TopicDescriptor readSettings(List<ObjectStore> stores, long untilMs) {
+    if (untilMs == Long.MAX_VALUE) {
+      return topic;
+    }
+    List<RestoreSource> archives =
+        listSources(stores, topic.name()).stream()
+            .filter(source -> source.topic.topicId() == topic.topicId())
+            .toList();
+    return findArchiveAt(archives, untilMs)
+        .readVersion(untilMs)
+        .withReservation(topic.reservation())
+        .withArchive(topic.archive());
   }
 
   public LogLocation locateLog(int logIndex) {
@@ -119,13 +175,6 @@ public record RestoreSource(ObjectStore store, TopicDescriptor topic) {
             .filter(Objects::nonNull)
             .map(log -> RestorePlanner.findFirstEntry(log, 0))
             .anyMatch(entry -> entry != null && entry.getTimestampMs() < timeMs);
-  }
-
-  /** Returns whether {@code earlier} was the topic's archive at {@code timeMs}. */
-  private boolean hasReplacedAfter(RestoreSource earlier, long timeMs) {
-    long setTimeMs = readVersion(timeMs).archive().timeMs();
-    long earlierSetTimeMs = earlier.readVersion(timeMs).archive().timeMs();
-    return earlierSetTimeMs < timeMs && (setTimeMs >= timeMs || setTimeMs < earlierSetTimeMs);
   }
 
   private @Nullable ArchivedLog findNewestHistory(int logIndex) {

@@ -152,7 +152,7 @@ public final class ArchiveWorkload implements AutoCloseable {
 
   private TopicDescriptor readSettings(String name, long untilMs) {
     return RestoreSource.selectSource(RestoreSource.listSources(List.of(store), name), untilMs)
-        .readSettings(untilMs);
+        .readSettings(List.of(store), untilMs);
   }
 
   private ArchivedLog selectHistory(TopicDescriptor topic, int logIndex) {

@@ -155,7 +155,8 @@ final class ArchiveRestoreCommand {
       }
     }
     long lastTimeMs = findLastTimeMs(plans);
-    List<RestoredTopic> topics = plans.stream().map(plan -> createTopic(plan, lastTimeMs)).toList();
+    List<RestoredTopic> topics =
+        plans.stream().map(plan -> createTopic(stores, plan, lastTimeMs)).toList();
     int highestLogId =
         stores.stream().mapToInt(LogIdMarkers::readHighestLogId).reduce(0, Math::max);
     // Controllers of an earlier release refuse the field.
@@ -236,11 +237,7 @@ final class ArchiveRestoreCommand {
     return archives.stream()
         .filter(source -> source.hasAnyHistory(historyIds))
         .findFirst()
-        .orElseGet(
-            () ->
-                archives.stream()
-                    .reduce((later, earlier) -> later.selectLonger(earlier, untilMs))
-                    .orElseThrow());
+        .orElseGet(() -> RestoreSource.selectArchive(archives, untilMs));
   }
 
   /** {@code compacted} is null unless {@code source} has its snapshots. */
@@ -315,12 +312,12 @@ final class ArchiveRestoreCommand {
     return Math.min(timeMs, getUntilMs());
   }
 
-  private RestoredTopic createTopic(PlannedTopic plan, long lastTimeMs) {
+  private RestoredTopic createTopic(List<ObjectStore> stores, PlannedTopic plan, long lastTimeMs) {
     String url = plan.source().store().getUrl();
     var archive = new ArchiveSettings(url, plan.endHash(), lastTimeMs, List.of(), List.of(), false);
     return new RestoredTopic(
         url,
-        applyOverrides(plan.source().readSettings(getUntilMs())).withArchive(archive),
+        applyOverrides(plan.source().readSettings(stores, getUntilMs())).withArchive(archive),
         plan.logs().stream().map(PlannedLog::log).toList());
   }
 

@@ -66,10 +66,11 @@ final class OmittedTopics {
               .formatted(name, url, name, archived.topicId()));
     }
     if (archived.topicId() == adopted.topicId()
-        && !url.equals(adopted.archive().url())
+        && !(url.equals(adopted.archive().url())
+            && archived.archive().startOffsets().equals(adopted.archive().startOffsets()))
         && archived.archive().timeMs() > adopted.archive().timeMs()) {
       return Optional.of(
-          "Topic %s was archived at %s from %s on, which the backup does not record, so its later entries there are not recovered. To serve them, run chainlog archive restore on an empty cluster instead. To print them, run: chainlog read --archive %s --topic %s --log LOG"
+          "Topic %s was archived at %s from %s on, which the backup does not record, so its later entries there may not be recovered. To serve them, run chainlog archive restore on an empty cluster instead. To print them, run: chainlog read --archive %s --topic %s --log LOG"
               .formatted(name, url, Instant.ofEpochMilli(archived.archive().timeMs()), url, name));
     }
     return Optional.empty();

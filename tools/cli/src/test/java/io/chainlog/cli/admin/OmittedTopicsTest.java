@@ -34,7 +34,19 @@ class OmittedTopicsTest {
   void namesATopicThatGotItsArchiveAfterTheBackup() {
     storeTopic(ADOPTED, 2000);
 
-    assertThat(listWarnings(ADOPTED)).singleElement().asString().contains("are not recovered");
+    assertThat(listWarnings(ADOPTED)).singleElement().asString().contains("may not be recovered");
+  }
+
+  @Test
+  void namesATopicThatWasTrimmedWithoutItsArchiveAfterTheBackup() {
+    TopicDescriptor adopted = storeTopic(ADOPTED, 1000);
+    storeTopic(ADOPTED, 2000);
+    assertThat(listWarnings(adopted)).isEmpty();
+
+    var archive = new ArchiveSettings(URL, 2, 3000, List.of(50L), List.of(), false);
+    StoredTopic.storeTopic(store, ADOPTED.withArchive(archive), 3000);
+
+    assertThat(listWarnings(adopted)).singleElement().asString().contains("may not be recovered");
   }
 
   private static TopicDescriptor createTopic(long topicId, int logId) {
