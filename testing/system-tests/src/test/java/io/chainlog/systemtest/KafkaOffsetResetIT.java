@@ -23,6 +23,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
@@ -218,6 +220,57 @@ final class KafkaOffsetResetIT {
     }
   }
 
+  /**
+   * The commits stand for a slow store, which answers one verification in time and not the next.
+   */
+  @Test
+  void keepsAReleasedLogInTheNextAssignment() throws IOException {
+    try (var socket = new KafkaSocket(cluster.getKafkaBootstrap().getFirst())) {
+      for (Path object : commitArchivedOffset(socket)) {
+        Files.delete(object);
+        Files.createSymbolicLink(object, object);
+      }
+      JoinGroupResponseData member = socket.joinGroup(GROUP_ID, "", 300_000);
+      assertThat(assignPartition(socket, member)).isEmpty();
+      assertThat(commitAsMember(socket, member, 6)).isEqualTo(Errors.NONE);
+      var heartbeat =
+          new HeartbeatRequestData()
+              .setGroupId(GROUP_ID)
+              .setMemberId(member.memberId())
+              .setGenerationId(member.generationId());
+      Clusters.createWait("the release")
+          .until(
+              () ->
+                  socket.callApi(heartbeat, 0, new HeartbeatResponseData()).errorCode()
+                      == Errors.REBALANCE_IN_PROGRESS.code());
+      assertThat(commitAsMember(socket, member, 5)).isEqualTo(Errors.NONE);
+
+      assertThat(assignPartition(socket, socket.joinGroup(GROUP_ID, member.memberId(), 300_000)))
+          .hasSize(1);
+      // A rebalance with another cause verifies the offset again.
+      assertThat(assignPartition(socket, socket.joinGroup(GROUP_ID, member.memberId(), 300_000)))
+          .isEmpty();
+    }
+  }
+
+  private static List<TopicPartition> assignPartition(
+      KafkaSocket socket, JoinGroupResponseData member) throws IOException {
+    SyncGroupResponseData response =
+        socket.syncGroup(GROUP_ID, member, new Assignment(List.of(new TopicPartition(TOPIC, 0))));
+    assertThat(response.errorCode()).isZero();
+    return ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(response.assignment()))
+        .partitions();
+  }
+
+  private static Errors commitAsMember(
+      KafkaSocket socket, JoinGroupResponseData member, long offset) throws IOException {
+    return sendCommit(
+        socket,
+        createCommit(offset, -1)
+            .setMemberId(member.memberId())
+            .setGenerationIdOrMemberEpoch(member.generationId()));
+  }
+
   /** The save of offset 6 verifies the earlier one, which is archived. */
   @ParameterizedTest
   @ValueSource(longs = {5, 6})
@@ -232,13 +285,7 @@ final class KafkaOffsetResetIT {
       assertThat(socket.syncGroup(GROUP_ID, member, new Assignment(List.of())).errorCode())
           .isZero();
 
-      assertThat(
-              sendCommit(
-                  socket,
-                  createCommit(offset, -1)
-                      .setMemberId(member.memberId())
-                      .setGenerationIdOrMemberEpoch(member.generationId())))
-          .isEqualTo(Errors.NONE);
+      assertThat(commitAsMember(socket, member, offset)).isEqualTo(Errors.NONE);
     }
   }
 

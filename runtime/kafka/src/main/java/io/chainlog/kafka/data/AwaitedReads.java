@@ -43,6 +43,11 @@ final class AwaitedReads {
     return read != null && read.position().equals(position) ? read : null;
   }
 
+  /** After a failed repetition, the results that were missed no longer show that reads succeed. */
+  void removeSuccessfulReads() {
+    readsByLog.values().removeIf(read -> read.isSuccessful().getNow(false));
+  }
+
   void removeRead(LogName log) {
     readsByLog.remove(log);
   }

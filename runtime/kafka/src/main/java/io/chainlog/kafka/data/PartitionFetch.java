@@ -239,10 +239,12 @@ final class PartitionFetch {
    */
   CompletableFuture<Optional<Read>> readEntries(CompletableFuture<Boolean> timeout) {
     CompletableFuture<Read> read = backgroundRead != null ? backgroundRead : takeReadAhead();
+    // A failed read of an earlier group may have removed it.
+    boolean mustWait = hasMissedResult && awaitedReads.findRead(log, getPosition()) != null;
     return CompletableFuture.anyOf(read, timeout)
         .thenCompose(
             _ -> {
-              if (!read.isDone() && !hasMissedResult) {
+              if (!read.isDone() && !mustWait) {
                 retainRead(() -> read);
                 if (backgroundRead != null) {
                   return CompletableFuture.completedFuture(Optional.<Read>empty());
@@ -340,6 +342,10 @@ final class PartitionFetch {
   void addEntries(Read read, int maxBytes, boolean addsRequestIds) {
     hasSlowResult = backgroundRead != null || hasMissedResult || nextOffset < trimOffset;
     awaitedReads.removeRead(log);
+    if (hasMissedResult && hasFailed()) {
+      // Otherwise each archived partition would wait for an unavailable store in turn.
+      awaitedReads.removeSuccessfulReads();
+    }
     if (backgroundRead != null) {
       var _ = retainedReads.takeRead(getPosition());
       backgroundRead = null;

@@ -87,6 +87,15 @@ final class ConsumerGroup {
   /** The logs of the last assignment that their members were not told of. */
   private final Set<LogName> withheldLogs;
 
+  /**
+   * The logs that were still unreadable when {@link #releaseLogs} started the pending rebalance, or
+   * null if it has another cause.
+   */
+  private @Nullable Set<LogName> nextUnverifiedLogs;
+
+  /** The same for the rebalance of the last assignment. */
+  private @Nullable Set<LogName> unverifiedLogs;
+
   private ToLongFunction<String> topicIdFinder = _ -> -1;
   private State state;
   private int generation;
@@ -222,7 +231,7 @@ final class ConsumerGroup {
 
   /**
    * Answers {@code request} without {@code logs}, once they are stored, so that any coordinator
-   * calls {@link #releaseLog}. If they cannot be stored, neither may the generation be.
+   * calls {@link #releaseLogs}. If they cannot be stored, neither may the generation be.
    */
   CompletableFuture<SyncGroupResponseData> withholdLogs(
       SyncGroupRequestData request, List<LogName> logs) {
@@ -252,10 +261,20 @@ final class ConsumerGroup {
     return state == State.STABLE ? List.copyOf(withheldLogs) : List.of();
   }
 
-  void releaseLog(LogName log) {
-    if (state == State.STABLE && withheldLogs.contains(log)) {
+  void releaseLogs(List<LogName> readableLogs) {
+    if (state == State.STABLE && readableLogs.stream().anyMatch(withheldLogs::contains)) {
+      nextUnverifiedLogs = new HashSet<>(withheldLogs);
+      readableLogs.forEach(nextUnverifiedLogs::remove);
       startRebalance();
     }
+  }
+
+  /**
+   * Returns whether the group's offset in {@code log} was verified just before this assignment. If
+   * each one verified all offsets again, a slow archive would cause rebalances for ever.
+   */
+  boolean isOffsetVerified(LogName log) {
+    return unverifiedLogs != null && !unverifiedLogs.contains(log);
   }
 
   Errors handleHeartbeat(HeartbeatRequestData request) {
@@ -528,6 +547,8 @@ final class ConsumerGroup {
 
   private void storeAssignments(SyncGroupRequestData request) {
     withheldLogs.clear();
+    unverifiedLogs = nextUnverifiedLogs;
+    nextUnverifiedLogs = null;
     var assignments = new HashMap<String, byte[]>();
     request
         .assignments()

@@ -398,12 +398,11 @@ public final class GroupCoordinator {
       GroupStore store = slot.group.resultNow().store();
       slot.lastProbe =
           unreadableLogs
-              .findUnreadableLogs(store.getGroupId(), logs, store.getVerificationTimeoutMs())
+              .findStalledLogs(store.getGroupId(), logs, store.getVerificationTimeoutMs())
               .thenAccept(
                   unreadable ->
-                      logs.stream()
-                          .filter(log -> !unreadable.contains(log))
-                          .forEach(group::releaseLog));
+                      group.releaseLogs(
+                          logs.stream().filter(log -> !unreadable.contains(log)).toList()));
     }
   }
 

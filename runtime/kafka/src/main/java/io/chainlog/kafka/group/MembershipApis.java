@@ -151,6 +151,7 @@ public final class MembershipApis {
         .findUnverifiableLogs(
             request.groupId(),
             AssignedTopics.listRemovableLogs(response.assignment()),
+            group.membership()::isOffsetVerified,
             exchange.getView(),
             group.store().getVerificationTimeoutMs())
         .thenComposeAsync(

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Finds the logs whose committed offsets an offset fetch could not verify. */
 final class UnreadableLogs {
@@ -27,21 +28,47 @@ final class UnreadableLogs {
 
   /** Returns, on the loop, the unreadable {@code logs} in which the group has an offset. */
   CompletableFuture<List<LogName>> findUnverifiableLogs(
-      String groupId, List<LogName> logs, ClusterView view, long timeoutMs) {
+      String groupId,
+      List<LogName> logs,
+      Predicate<LogName> isVerified,
+      ClusterView view,
+      long timeoutMs) {
     return findUnreadableLogs(
-            groupId, logs.stream().filter(log -> hasLog(view, log)).distinct().toList(), timeoutMs)
+            groupId,
+            logs.stream().filter(log -> hasLog(view, log)).distinct().toList(),
+            isVerified,
+            timeoutMs)
         .thenCompose(unreadable -> filterLogs(unreadable, log -> hasOffset(groupId, log, view)));
   }
 
-  /** Completes on the loop. A log that refuses the query, as a deleted one does, blocks nothing. */
-  CompletableFuture<List<LogName>> findUnreadableLogs(
-      String groupId, Collection<LogName> logs, long timeoutMs) {
+  /**
+   * Returns the logs that stay unreadable. It repeats the probe while that finds readable logs, so
+   * that those of a slow archive cause one rebalance.
+   */
+  CompletableFuture<List<LogName>> findStalledLogs(
+      String groupId, List<LogName> logs, long timeoutMs) {
+    return findUnreadableLogs(groupId, logs, _ -> false, timeoutMs)
+        .thenCompose(
+            unreadable ->
+                unreadable.isEmpty() || unreadable.size() == logs.size()
+                    ? CompletableFuture.completedFuture(unreadable)
+                    : findStalledLogs(groupId, unreadable, timeoutMs));
+  }
+
+  /**
+   * Completes on the loop. A log that refuses the query, as a deleted one does, blocks nothing.
+   *
+   * @param isVerified selects the logs that need only a range query
+   */
+  private CompletableFuture<List<LogName>> findUnreadableLogs(
+      String groupId, Collection<LogName> logs, Predicate<LogName> isVerified, long timeoutMs) {
     return filterLogs(
         logs,
         log ->
-            cluster
-                .getView()
-                .thenCompose(view -> probeLog(groupId, log, view).handle((_, _) -> false))
+            (isVerified.test(log)
+                    ? cluster.getClient().getOffsetRange(log)
+                    : cluster.getView().thenCompose(view -> probeLog(groupId, log, view)))
+                .handle((_, _) -> false)
                 .completeOnTimeout(true, timeoutMs, TimeUnit.MILLISECONDS));
   }
 
