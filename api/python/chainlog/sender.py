@@ -64,7 +64,8 @@ class BatchSender:
         elapsed_s = time.monotonic() - start_time
         self._timeout_s = min(MAX_TIMEOUT_S, max(MIN_TIMEOUT_S, 4 * elapsed_s))
         if elapsed_s < MIN_TIMEOUT_S / 2:
-            self.batch_bytes = min(MAX_BATCH_BYTES, max(self.batch_bytes, 2 * len(body)))
+            # The limit counts a newline for the last line too.
+            self.batch_bytes = min(MAX_BATCH_BYTES, max(self.batch_bytes, 2 * (len(body) + 1)))
         return result
 
 

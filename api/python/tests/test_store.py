@@ -18,6 +18,7 @@ from unittest import mock
 
 from chainlog import ChainlogError
 from chainlog.schema import Owner, compute_checksum, create_tables
+from chainlog.sender import BatchSender
 from chainlog.store import EventStore
 
 CLIENT_ID = "truck-1.2.0"
@@ -94,6 +95,22 @@ class StoreTestCase(unittest.TestCase):
 
 
 class EventStoreTest(StoreTestCase):
+    def test_doubles_a_batch_of_equal_events(self):
+        sender = BatchSender(connection := mock.MagicMock(), CLIENT_ID)
+        response = connection.send_request.return_value.__enter__.return_value
+        response.getheader.return_value = "0"
+        event_counts = []
+        with self.open_store() as store, mock.patch("time.monotonic", return_value=0):
+            request_ids = store.add_events([{"payload": "x" * 3000}] * 8)
+            result = {"request_id": request_ids[0], "status": "acknowledged", "offset": 0}
+            response.read.return_value = json.dumps(result).encode()
+            for _ in range(4):
+                lines = store.read_batch(sender.batch_bytes)
+                sender.send_batch(lines)
+                event_counts.append(len(lines))
+
+        self.assertEqual(event_counts, [1, 2, 4, 8])
+
     def test_rolls_back_its_own_hot_journal(self):
         self.run_program(KILLED_DEVICE_PROGRAM)
 
