@@ -383,6 +383,11 @@ public final class ChainlogClient implements AutoCloseable {
       }
 
       @Override
+      public boolean isBehindDownloads() {
+        return subscription.isBehindDownloads();
+      }
+
+      @Override
       public void close() {
         handle.runOnLoop(subscription::close);
       }

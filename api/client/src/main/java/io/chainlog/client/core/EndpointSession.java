@@ -53,6 +53,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   }
 
   private static final int MIN_DOWNLOAD_BYTES = 16 << 10;
+  private static final long MAX_DOWNLOAD_AGE_NANOS = 1_000_000_000;
 
   private final CoreContext context;
   private final SessionPool pool;
@@ -79,6 +80,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   private boolean isReplacementEarly;
 
   private long downloadCount;
+  private long lastDownloadNanos;
   private boolean hasPartialResponse;
 
   /** The correlation id of the response that has arrived in part, or 0. */
@@ -167,6 +169,17 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
   /** Returns the number of large responses so far, each of which has delayed all others. */
   long getDownloadCount() {
     return downloadCount;
+  }
+
+  /** Returns whether a large response, or part of any, has just arrived. */
+  boolean isDownloading(long nowNanos) {
+    return (downloadCount > 0 && nowNanos - lastDownloadNanos < MAX_DOWNLOAD_AGE_NANOS)
+        || (hasPartialResponse && silence.hasReceivedWithin(MAX_DOWNLOAD_AGE_NANOS, nowNanos));
+  }
+
+  /** Returns whether a resent append may still be on its way over the slowest link. */
+  boolean mayBeUploading(long waitedNanos) {
+    return isReady() && silence.isUploadPossible(waitedNanos);
   }
 
   /** Returns for how long the node has owed a response and sent nothing. */
@@ -589,6 +602,7 @@ final class EndpointSession extends PendingOperation implements Handshake.Listen
     if (response instanceof Response.Entries entries
         && RecordBatch.countBytes(entries.batches()) >= MIN_DOWNLOAD_BYTES) {
       downloadCount++;
+      lastDownloadNanos = context.getNowNanos();
     }
     if (response instanceof Response.Throttled throttled) {
       handler.handleThrottle(throttled.delayMs());

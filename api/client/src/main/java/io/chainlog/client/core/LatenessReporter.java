@@ -118,7 +118,12 @@ final class LatenessReporter {
       // A long wait moves the device, which restarts a slow upload. So each attempt gets longer.
       excessNanos >>= 2 * Math.max(0, Math.min(attemptCount - 1, MAX_WAIT_QUADRUPLINGS));
     }
-    if (!routeWatch.reportHead(head, logId, excessNanos)) {
+    // Each change of the head restarts an upload, so a resent one must not cause another.
+    boolean isUploading =
+        !routeWatch.getLog().isGatewayRoute()
+            && attemptCount > 1
+            && head.mayBeUploading(waitedNanos);
+    if (!routeWatch.reportHead(head, logId, excessNanos, isUploading)) {
       return lateNanos / 2;
     }
     reportedWaitNanos = waitedNanos;

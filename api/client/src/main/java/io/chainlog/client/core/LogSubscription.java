@@ -162,6 +162,11 @@ public final class LogSubscription extends PendingOperation implements Subscript
   }
 
   @Override
+  public boolean isBehindDownloads() {
+    return attempt != null && attempt.session.isDownloading(context.getNowNanos());
+  }
+
+  @Override
   public void close() {
     if (!isClosed && log != null) {
       context.subscriptionBudget.addSubscriptions(-1);

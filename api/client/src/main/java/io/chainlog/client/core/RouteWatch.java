@@ -187,6 +187,11 @@ final class RouteWatch {
 
   /** Tells a follower that {@code head} is late, and returns whether it did. */
   boolean reportHead(EndpointSession head, int logId, long waitedNanos) {
+    return reportHead(head, logId, waitedNanos, /* isUploading= */ false);
+  }
+
+  /** {@code isUploading} marks the wait as queued, so that it alone moves no head. */
+  boolean reportHead(EndpointSession head, int logId, long waitedNanos, boolean isUploading) {
     // In a tie the head is only late, which moves none that serves other clients.
     int rejectionMargin = head.getHistory().isRejected() ? computeRejectionMargin() : 0;
     if (rejectionMargin > 0) {
@@ -208,7 +213,7 @@ final class RouteWatch {
                 (int) Math.min(waitedNanos / 1_000_000, Integer.MAX_VALUE),
                 head.isReady(),
                 rejectionMargin < 0,
-                pool.isWaitQueued(waitedNanos, nowNanos)));
+                isUploading || pool.isWaitQueued(waitedNanos, nowNanos)));
       }
     }
     return !receivers.isEmpty();

@@ -13,6 +13,8 @@ final class SilenceDetector {
   /** The upload time of a byte at 16 kbit/s. */
   private static final long SLOWEST_NANOS_PER_BYTE = 500_000;
 
+  private static final int MIN_UPLOAD_BYTES = 8 << 10;
+
   private final CoreContext context;
   private final SessionPool pool;
   private final RoundTripEstimator roundTrips;
@@ -83,6 +85,11 @@ final class SilenceDetector {
 
   void recordAppend(int byteCount) {
     largestAppendBytes = Math.max(largestAppendBytes, byteCount);
+  }
+
+  boolean isUploadPossible(long waitedNanos) {
+    return largestAppendBytes >= MIN_UPLOAD_BYTES
+        && waitedNanos < largestAppendBytes * SLOWEST_NANOS_PER_BYTE;
   }
 
   void recordReceivedBytes(long nowNanos) {

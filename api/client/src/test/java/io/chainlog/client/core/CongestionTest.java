@@ -64,6 +64,32 @@ class CongestionTest {
         .isEqualTo(1);
   }
 
+  /** A follower takes a report without that flag for an unreachable head. */
+  @Test
+  void reportsTheWaitOfAResentUploadAsQueued() {
+    network.awaitResult(appendText(client, 0, "p"));
+    network.uplinkNanosPerByte = 8_000;
+    var result = appendText(client, 1, "p".repeat(1_000_000));
+    network.scheduler.advanceMillis(500);
+    cluster.startEpoch(
+        List.of(SimulatedNetwork.MIDDLE, SimulatedNetwork.TAIL), /* keepsUncommitted= */ true);
+    cluster.getMembers().forEach(network::resetConnections);
+    network.scheduler.advanceMillis(100);
+    cluster.received.clear();
+
+    network.awaitResult(result).getOffsetOrThrow();
+    network.scheduler.advanceMillis(60_000);
+
+    assertThat(
+            cluster.received.stream()
+                .map(received -> received.request())
+                .filter(Request.ReportLateAppend.class::isInstance)
+                .map(Request.ReportLateAppend.class::cast)
+                .filter(Request.ReportLateAppend::isConnected))
+        .isNotEmpty()
+        .allMatch(Request.ReportLateAppend::isQueued);
+  }
+
   @Test
   void keepsTheWindowOfARelayedSenderOnlyBetweenCloseBatches() {
     network.oneWayNanos = 5_000_000;

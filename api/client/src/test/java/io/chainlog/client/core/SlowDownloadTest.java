@@ -13,6 +13,7 @@ import io.chainlog.client.LogEntry;
 import io.chainlog.client.ReadPosition;
 import io.chainlog.client.ReadResult;
 import io.chainlog.client.StartPosition;
+import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
 import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.Request;
@@ -121,6 +122,24 @@ class SlowDownloadTest {
         .noneMatch(received -> received.request() instanceof Request.Subscribe);
   }
 
+  @Test
+  void isBehindDownloadsOnlyWhileItsServerSendsThem() {
+    crashOtherMembers(TAIL);
+    Subscription subscription = startSubscription();
+    network.scheduler.advanceMillis(5_000);
+    assertThat(subscription.isBehindDownloads()).as("idle").isFalse();
+
+    network.entriesDownloadNanos = SECONDS.toNanos(5);
+    CompletableFuture<ReadResult> read = client.read(LOG, 0, 1);
+    network.scheduler.advanceMillis(2_000);
+    assertThat(read).isNotDone();
+    assertThat(subscription.isBehindDownloads()).as("behind a read").isTrue();
+
+    network.silentAddresses.add(TAIL);
+    network.scheduler.advanceMillis(1_500);
+    assertThat(subscription.isBehindDownloads()).as("cut off").isFalse();
+  }
+
   /** Each packet takes longer than a frozen gateway may be silent, and a pong waits behind them. */
   @Test
   void staysAtAGatewayWhosePacketsArriveSlowly() {
@@ -188,12 +207,12 @@ class SlowDownloadTest {
     }
   }
 
-  private void startSubscription() {
-    startSubscription(StartPosition.atOffset(0));
+  private Subscription startSubscription() {
+    return startSubscription(StartPosition.atOffset(0));
   }
 
-  private void startSubscription(StartPosition start) {
-    client.subscribe(
+  private Subscription startSubscription(StartPosition start) {
+    return client.subscribe(
         LOG,
         start,
         new SubscriptionListener() {

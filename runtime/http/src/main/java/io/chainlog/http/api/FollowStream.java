@@ -219,6 +219,15 @@ final class FollowStream implements SubscriptionListener {
   private void checkSilence() {
     silentCheckCount = hasProgress || !channel.isWritable() ? 0 : silentCheckCount + 1;
     hasProgress = false;
+    if (silentCheckCount > 0) {
+      // A new stream would only wait at the end of the same queue.
+      updateSubscription(
+          current -> {
+            if (current.isBehindDownloads()) {
+              recordProgress();
+            }
+          });
+    }
     if (silentCheckCount == MAX_SILENCE_SECONDS) {
       endStream(
           ErrorCode.UNAVAILABLE,
