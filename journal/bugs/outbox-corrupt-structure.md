@@ -7,6 +7,7 @@
 - **Test:** `CorruptFileTest`, seen to fail without the fix. In 1,200 random corruptions of a file of 1,000 events, a quarter of them while it was open, no event was lost without a report. 15 runs reported an id that had no lost event, 2 sent an acknowledged event again, and 1 of an open file sent out of order or twice.
 - **Cost:** The open reads the whole file, not only its leaf pages. A repair needs space for a copy; without it the outbox sends what it can read, and tries again each minute.
 - **Limit:** A corrupt topic or client id cannot be told from another client's file, and raises `ValueError` (3 of those runs).
+- **A tester's leads:** Invalid UTF-8 in a message passed the integrity check and made the list raise for ever, so text is now decoded leniently. A file that ends within its first page is rebuilt with an unknown loss. Each has a test in `CorruptFileTest`, seen to fail.
 
 ## An earlier repair through SQLite, which was removed
 Commit e849c9a3 copied what scans from both ends and lookups of the indexed ids could read to a new file, and listed the other events as undeliverable. A model tester found four regressions:

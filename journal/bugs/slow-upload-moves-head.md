@@ -6,3 +6,4 @@
 - **Fix:** The wait of a resent entry of 8 KiB or more is reported as queued while a link of 16 kbit/s would explain it.
 - **Test:** `CongestionTest.reportsTheWaitOfAResentUploadAsQueued`, seen to fail without the fix. In the tester's script each device stored 6 to 8 MB, with at most one change and a longest wait of 21 s.
 - **Cost:** The first attempt can still move the head. If the next head accepts the connection and then becomes unreachable, the only writer of large entries moves it only once that connection has ended.
+- **Open:** slow-upload-restarts. The tester measured 2.5 to 4 times the transfer behind gateways. A ping waits behind the upload, so the client cannot tell its first attempt from a frozen server; that needs a server that reports a partial frame. Not tried. `GatewayFailoverScenarioTest.restartsNoSlowUpload` is the expected failure.

@@ -14,6 +14,7 @@ PAGE_BYTES = 4096
 FREELIST_INDEX = 32
 INTEGER_BYTES = (0, 1, 2, 3, 4, 6, 8, 8, 0, 0, 0, 0)
 MAX_COLUMN_COUNT = 5
+FILE_MAGIC = b"SQLite format 3\0"
 
 Value = int | bytes | str | None
 
@@ -44,6 +45,11 @@ class PageReader:
             return bytes(PAGE_BYTES)
         self._file.seek((page_number - 1) * PAGE_BYTES)
         return self._file.read(PAGE_BYTES).ljust(PAGE_BYTES, b"\0")
+
+    def is_cut_in_first_page(self) -> bool:
+        self._file.seek(0)
+        content = self._file.read(PAGE_BYTES)
+        return 0 < len(content) < PAGE_BYTES and FILE_MAGIC.startswith(content[: len(FILE_MAGIC)])
 
     def walk_tree(self, root_page: int, interior_type: int, leaf_type: int) -> Tree:
         page_numbers = []

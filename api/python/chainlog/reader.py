@@ -56,7 +56,13 @@ def follow_log(
                     is_accepted = response.status == HTTPStatus.OK
                     if start_position := response.getheader("Chainlog-Start-Position"):
                         start = {"position": start_position}
-                    for line in filter(bytes.strip, response):
+                    is_stream = "ndjson" in response.getheader("Content-Type", "")
+                    for line in response:
+                        if not line.strip():
+                            # An idle log sends only these. A proxy's page may have them too.
+                            if is_stream:
+                                connection.record_success()
+                            continue
                         entry = parse_entry(parse_line(line))
                         start = {"position": entry.next_position}
                         connection.record_success()

@@ -31,6 +31,7 @@ def find_owner(pages: PageReader) -> tuple[Owner | None, int]:
 def is_outbox(pages: PageReader, owner: Owner) -> bool:
     return (
         b"events_by_error" in pages.read_page(1)
+        or pages.is_cut_in_first_page()
         or find_owner(pages)[0] == owner
         or any(row.checksum is not None for row in salvage_rows(pages))
     )

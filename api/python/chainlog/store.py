@@ -352,6 +352,8 @@ def open_database(path: str) -> tuple[sqlite3.Connection, bool]:
 
 def connect_database(path: str, settings: str) -> sqlite3.Connection:
     database = sqlite3.connect(path, timeout=0, check_same_thread=False)
+    # The integrity check accepts invalid UTF-8, so no repair would end its error.
+    database.text_factory = lambda text: text.decode(errors="replace")
     try:
         database.executescript(settings)
     except BaseException:

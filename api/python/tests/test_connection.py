@@ -5,7 +5,7 @@ import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from unittest import mock
 
-from chainlog import Cluster
+from chainlog import ChainlogError, Cluster, follow_log
 from chainlog.connection import Connection
 
 
@@ -83,6 +83,23 @@ class ConnectionTest(unittest.TestCase):
                 except TimeoutError as error:
                     connection.record_failure(error)
         self.fail("each request went to the frozen server")
+
+    def test_reader_takes_a_keepalive_for_a_success(self):
+        response = mock.MagicMock(status=200)
+        response.getheader.return_value = "application/x-ndjson"
+        response.__enter__.return_value = response
+        response.__iter__.return_value = [
+            b"\n",
+            b'{"error": "OFFSET_TRIMMED", "message": "", "retryable": false}\n',
+        ]
+        with (
+            mock.patch.object(Connection, "send_request", return_value=response),
+            mock.patch.object(Connection, "record_success") as record_success,
+            self.assertRaises(ChainlogError),
+        ):
+            next(follow_log(Cluster(["http://127.0.0.1:1"]), "default", 0))
+
+        record_success.assert_called_once()
 
     def test_passes_servers_that_drop_packets_within_one_request(self):
         urls = [self.create_silent_url() for _ in range(3)]

@@ -338,6 +338,21 @@ class CorruptFileTest(StoreTestCase):
                 self.assertLessEqual(len(missing_ids), 60)
                 self.assertTrue(missing_ids <= set(lost_ids) or 0 in lost_ids)
 
+    def test_lists_an_event_whose_message_is_corrupt(self):
+        with self.open_store() as store:
+            store.record_results([], {self.request_ids[0]: ChainlogError("REFUSED", "a reason")})
+        self.path.write_bytes(self.path.read_bytes().replace(b"a reason", b"a \xffeason"))
+
+        with self.open_store() as store:
+            self.assertEqual(self.list_undeliverable_ids(store), self.request_ids[:1])
+
+    def test_reports_an_unknown_loss_if_the_file_ends_in_its_first_page(self):
+        for byte_count in (2, 50, 100, 1000, PAGE_BYTES - 1):
+            self.path.write_bytes(self.content[:byte_count])
+
+            with self.subTest(byte_count=byte_count), self.open_store() as store:
+                self.assertEqual(self.list_undeliverable_ids(store), [0])
+
     def test_keeps_the_file_if_a_read_fails_in_its_repair(self):
         self.write_bytes(self.find_event_page(self.request_ids[310]) * PAGE_BYTES, bytes(8))
         failure = OSError(errno.EIO, "Input/output error")

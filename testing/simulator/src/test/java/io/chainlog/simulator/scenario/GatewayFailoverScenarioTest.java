@@ -17,6 +17,7 @@ import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.ClientMachine;
 import io.chainlog.simulator.workload.Fleet;
+import io.chainlog.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -229,6 +230,16 @@ class GatewayFailoverScenarioTest extends GatewayScenario {
 
   @RepeatedTest(SEED_COUNT)
   void letsASlowUploadFinish() {
+    assertThat(countAttemptsOfSlowUpload()).isLessThanOrEqualTo(3);
+  }
+
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "slow-upload-restarts", message = "attempts of the upload")
+  void restartsNoSlowUpload() {
+    assertThat(countAttemptsOfSlowUpload()).as("attempts of the upload").isEqualTo(1);
+  }
+
+  private int countAttemptsOfSlowUpload() {
     startChain(3);
     startGateways(2);
     var machine = new ClientMachine(cluster, "truck", Duration.ofMinutes(2));
@@ -241,7 +252,7 @@ class GatewayFailoverScenarioTest extends GatewayScenario {
     runFor(20_000);
 
     assertThat(results).hasSize(2).allMatch(AppendResult::isAcknowledged);
-    assertThat(results.getLast().attemptCount()).isLessThanOrEqualTo(3);
+    return results.getLast().attemptCount();
   }
 
   @RepeatedTest(LOAD_SEED_COUNT)
