@@ -61,6 +61,9 @@ public final class GroupCoordinator {
   /** Leaves memory for active groups, whatever the stored ones take. */
   private static final long MAX_RESTORED_BYTES = MAX_TOTAL_BYTES / 2;
 
+  /** A group's state for one log takes about 1 KiB. This allows an eighth of the heap. */
+  private static final long MAX_CACHED_LOG_COUNT = Runtime.getRuntime().maxMemory() / 8 / 1024;
+
   private static final byte GROUP_KEY_TYPE = 0;
 
   /** The state of a group that does not exist. */
@@ -650,6 +653,21 @@ public final class GroupCoordinator {
                     GROUP_OVERHEAD_BYTES + membership.map(ConsumerGroup::estimateBytes).orElse(0L);
               }
             });
+    limitCachedLogs();
     metrics.setGroupCount(slots.size());
+  }
+
+  /** The order of {@code slots} is stable, so the same groups keep their state at each tick. */
+  private void limitCachedLogs() {
+    long logCount = 0;
+    for (Slot slot : slots.values()) {
+      if (slot.findMembership().isPresent()) {
+        GroupStore store = slot.group.resultNow().store();
+        if (logCount + store.getCachedLogCount() > MAX_CACHED_LOG_COUNT) {
+          store.evictIdleLogs();
+        }
+        logCount += store.getCachedLogCount();
+      }
+    }
   }
 }

@@ -258,6 +258,15 @@ final class GroupStore {
         .thenComposeAsync(_ -> registers.deleteRegister(register, this::checkMembership), loop);
   }
 
+  int getCachedLogCount() {
+    return offsetsByLog.size();
+  }
+
+  /** The next commit to such a log reads its checkpoint first, as at a new coordinator. */
+  void evictIdleLogs() {
+    offsetsByLog.keySet().removeIf(log -> !hasUnfinishedCommit(log));
+  }
+
   boolean hasUnfinishedWrites() {
     return (lastWrite != null && !lastWrite.isDone())
         || offsetsByLog.keySet().stream().anyMatch(this::hasUnfinishedCommit);
