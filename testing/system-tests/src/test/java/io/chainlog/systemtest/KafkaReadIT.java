@@ -207,7 +207,7 @@ final class KafkaReadIT {
    */
   @Test
   void servesArchivedRecordsToAConsumerThatFetchesRarely() throws Exception {
-    trimToArchive();
+    trimToArchive(10);
 
     try (var socket = openSocket()) {
       List<Long> offsets = listOffsets(fetchRecords(socket, 0, 0, 1 << 20));
@@ -222,8 +222,34 @@ final class KafkaReadIT {
   }
 
   @Test
+  void awaitsNoUnavailableStoreForAConsumerThatMissedAFailure() throws Exception {
+    int entryCount = 200;
+    trimToArchive(entryCount);
+    Path logs = directory.resolve("archive/topics");
+    Files.move(logs, directory.resolve("moved"));
+    Files.createSymbolicLink(logs, logs);
+    Duration readTimeout = Duration.ofSeconds(10);
+
+    try (var slow = openSocket();
+        var other = openSocket()) {
+      assertThat(fetchRecords(slow, 0, 0, 1 << 20).sizeInBytes()).isZero();
+      // The read fails, and its result expires.
+      Thread.sleep(readTimeout.plusSeconds(7));
+      // These take the memory of all background reads.
+      for (int offset = 1; offset < entryCount - 1; offset++) {
+        other.callApi(createFetch(offset, 0, 1 << 20), FETCH_VERSION, new FetchResponseData());
+      }
+      long startNanos = System.nanoTime();
+      slow.callApi(createFetch(0, 0, 1 << 20), FETCH_VERSION, new FetchResponseData());
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(readTimeout.minusSeconds(1));
+    }
+  }
+
+  @Test
   void continuesASlowTimeSearchForAClientThatDoesNotRetry() throws Exception {
-    trimToArchive();
+    trimToArchive(10);
     Path logs = directory.resolve("archive/topics");
     Path movedLogs = Files.move(logs, directory.resolve("moved"));
     // A read through a link to itself fails with an I/O error.
@@ -289,13 +315,15 @@ final class KafkaReadIT {
         .orElseThrow();
   }
 
-  private void trimToArchive() throws IOException {
+  private void trimToArchive(int entryCount) throws IOException {
     startCluster("production", 0);
     createTopic("");
-    appendEntries(10);
+    appendEntries(entryCount);
     archiveLog(directory.resolve("archive").toUri().toString());
-    cli.runCommand("log trim --topic parcels --log 0 --before 9 --yes").assertSuccess();
-    createWait("the trim").until(() -> findLog(LOG.topic()).startOffset() == 9);
+    int startOffset = entryCount - 1;
+    cli.runCommand("log trim --topic parcels --log 0 --before %d --yes".formatted(startOffset))
+        .assertSuccess();
+    createWait("the trim").until(() -> findLog(LOG.topic()).startOffset() == startOffset);
   }
 
   private static ListOffsetsPartitionResponse readSearchResult(KafkaSocket socket)

@@ -1,6 +1,8 @@
 package io.chainlog.kafka.data;
 
+import io.chainlog.client.ChainlogException;
 import io.chainlog.client.LogName;
+import io.chainlog.protocol.ErrorCode;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import java.util.HashMap;
@@ -16,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class AwaitedReads {
   private static final AttributeKey<AwaitedReads> KEY = AttributeKey.valueOf("awaitedReads");
 
-  /** {@code isSuccessful} does not keep the entries. */
-  record AwaitedRead(RetainedReads.Position position, CompletableFuture<Boolean> isSuccessful) {}
+  /** {@code isAnswered} follows {@link #isAnswer}, and does not keep the entries. */
+  record AwaitedRead(RetainedReads.Position position, CompletableFuture<Boolean> isAnswered) {}
 
   private final Map<LogName, AwaitedRead> readsByLog = new HashMap<>();
 
@@ -30,11 +32,18 @@ final class AwaitedReads {
     return channel.attr(KEY).get();
   }
 
+  /** A permanent failure must reach the consumer as entries must, and a timeout need not. */
+  static boolean isAnswer(@Nullable Throwable failure) {
+    ErrorCode code = failure == null ? null : ChainlogException.findErrorCode(failure);
+    return code == null || !code.isRetryable();
+  }
+
   void addRead(
       LogName log, RetainedReads.Position position, CompletableFuture<RetainedReads.Read> read) {
     AwaitedRead previous = findRead(log, position);
-    if (previous == null || previous.isSuccessful().isDone()) {
-      readsByLog.put(log, new AwaitedRead(position, read.handle((_, failure) -> failure == null)));
+    if (previous == null || previous.isAnswered().isDone()) {
+      readsByLog.put(
+          log, new AwaitedRead(position, read.handle((_, failure) -> isAnswer(failure))));
     }
   }
 
@@ -44,8 +53,8 @@ final class AwaitedReads {
   }
 
   /** After a failed repetition, the results that were missed no longer show that reads succeed. */
-  void removeSuccessfulReads() {
-    readsByLog.values().removeIf(read -> read.isSuccessful().getNow(false));
+  void removeAnsweredReads() {
+    readsByLog.values().removeIf(read -> read.isAnswered().getNow(false));
   }
 
   void removeRead(LogName log) {

@@ -64,8 +64,10 @@ final class PartitionFetch {
   /** Null with {@code readsInBackground} if too many reads exist. */
   private @Nullable CompletableFuture<Read> backgroundRead;
 
-  /** Whether this consumer's last read at {@code nextOffset} has succeeded and expired. */
+  /** Whether this consumer's last read at {@code nextOffset} was answered and has expired. */
   private boolean hasMissedResult;
+
+  private boolean hasUnansweredRead;
 
   /** Whether the response has the result of an archive's read or of a late one. */
   private boolean hasSlowResult;
@@ -145,8 +147,8 @@ final class PartitionFetch {
   void startBackgroundRead() {
     AwaitedReads.AwaitedRead awaited = awaitedReads.findRead(log, getPosition());
     boolean isRetained = retainedReads.findRead(getPosition()) != null;
-    hasMissedResult = awaited != null && !isRetained && awaited.isSuccessful().getNow(false);
-    readsInBackground = awaited == null ? nextOffset < trimOffset : isRetained;
+    hasMissedResult = awaited != null && !isRetained && awaited.isAnswered().getNow(false);
+    readsInBackground = nextOffset < trimOffset ? !hasMissedResult : awaited != null && isRetained;
     backgroundRead = null;
     if (readsInBackground && !hasFailed() && !isRedirected()) {
       retainRead(this::sendRead);
@@ -238,13 +240,17 @@ final class PartitionFetch {
    * @param timeout completes on the gateway's loop if this read is unfinished
    */
   CompletableFuture<Optional<Read>> readEntries(CompletableFuture<Boolean> timeout) {
+    if (hasMissedResult && awaitedReads.findRead(log, getPosition()) == null) {
+      // A read of an earlier group got no answer.
+      hasMissedResult = false;
+      readsInBackground = true;
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
     CompletableFuture<Read> read = backgroundRead != null ? backgroundRead : takeReadAhead();
-    // A failed read of an earlier group may have removed it.
-    boolean mustWait = hasMissedResult && awaitedReads.findRead(log, getPosition()) != null;
     return CompletableFuture.anyOf(read, timeout)
         .thenCompose(
             _ -> {
-              if (!read.isDone() && !mustWait) {
+              if (!read.isDone() && !hasMissedResult) {
                 retainRead(() -> read);
                 if (backgroundRead != null) {
                   return CompletableFuture.completedFuture(Optional.<Read>empty());
@@ -253,9 +259,11 @@ final class PartitionFetch {
               return read.thenApply(result -> Optional.of(limitToHighWatermark(result)));
             })
         .exceptionallyCompose(
-            failure ->
-                recordFailure(failure)
-                    .thenApply(_ -> Optional.of(new Read(nextOffset, List.of()))));
+            failure -> {
+              hasUnansweredRead = !AwaitedReads.isAnswer(failure);
+              return recordFailure(failure)
+                  .thenApply(_ -> Optional.of(new Read(nextOffset, List.of())));
+            });
   }
 
   private CompletableFuture<Read> takeReadAhead() {
@@ -342,9 +350,9 @@ final class PartitionFetch {
   void addEntries(Read read, int maxBytes, boolean addsRequestIds) {
     hasSlowResult = backgroundRead != null || hasMissedResult || nextOffset < trimOffset;
     awaitedReads.removeRead(log);
-    if (hasMissedResult && hasFailed()) {
+    if (hasMissedResult && hasUnansweredRead) {
       // Otherwise each archived partition would wait for an unavailable store in turn.
-      awaitedReads.removeSuccessfulReads();
+      awaitedReads.removeAnsweredReads();
     }
     if (backgroundRead != null) {
       var _ = retainedReads.takeRead(getPosition());

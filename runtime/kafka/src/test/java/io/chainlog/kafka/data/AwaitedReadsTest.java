@@ -20,7 +20,7 @@ final class AwaitedReadsTest {
     reads.addRead(missedLog, position, CompletableFuture.completedFuture(new Read(0, List.of())));
     reads.addRead(pendingLog, position, new CompletableFuture<>());
 
-    reads.removeSuccessfulReads();
+    reads.removeAnsweredReads();
 
     assertThat(reads.findRead(missedLog, position)).isNull();
     assertThat(reads.findRead(pendingLog, position)).isNotNull();
