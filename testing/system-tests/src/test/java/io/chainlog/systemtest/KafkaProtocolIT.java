@@ -566,6 +566,30 @@ final class KafkaProtocolIT {
     assertThat(readValues()).containsExactly("c", "d");
   }
 
+  /** The server cannot tell the new record from the renumbered one of the test above. */
+  @Test
+  @ExpectedFailure(bug = "expiry-after-trim", message = "result of a new record")
+  void storesANewRecordOfANewEpochAfterATrim() throws Exception {
+    startCluster(1, 1);
+    socket.callApi(new ApiVersionsRequestData(), 0, new ApiVersionsResponseData());
+    produceUntilStored(0, 0, "first");
+    runCommand("log trim --log 0 --before 1 --yes");
+    Clusters.createWait("the trim")
+        .until(() -> produceValue(0, 0, "first") == Errors.DUPLICATE_SEQUENCE_NUMBER);
+
+    assertThat(produceValue(1, 0, "new")).as("result of a new record").isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "java-equal-records", message = "result of an equal record")
+  void storesAnEqualRecordOfJavasClientAfterAnAcknowledgedOne() throws Exception {
+    startCluster(1, 1);
+    socket = openNamedSocket(0, "apache-kafka-java");
+    produceUntilStored(0, 0, "ping");
+
+    assertThat(produceValue(1, 0, "ping")).as("result of an equal record").isEqualTo(Errors.NONE);
+  }
+
   @Test
   void storesALaterRecordOfANewEpochAfterATrimAndAReconnection() throws Exception {
     startCluster(1, 1);
