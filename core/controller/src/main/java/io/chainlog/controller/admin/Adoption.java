@@ -515,6 +515,14 @@ public final class Adoption {
             .count();
   }
 
+  private boolean hasAllMembers(int logId, Set<NodeIdentity> witnesses) {
+    List<String> witnessIds = witnesses.stream().map(NodeIdentity::nodeId).toList();
+    return countLostDisks(logId) == 0
+        && !earlierLostDisks.containsKey(logId)
+        && eligibleIndexes.getOrDefault(logId, List.of()).stream()
+            .allMatch(index -> witnessIds.contains(catalog.nodes().get(index).nodeId()));
+  }
+
   private void hideUnconfirmedEntries(
       TopicDescriptor topic,
       String logName,
@@ -526,7 +534,10 @@ public final class Adoption {
             witnesses.entrySet(), Map.Entry.comparingByValue(ReplicaReport.LENGTH_ORDER));
     long fromOffset =
         Math.max(
-            UnconfirmedEntries.findFirstOffset(witnesses.values(), topic.chainLength()),
+            UnconfirmedEntries.findFirstOffset(
+                witnesses.values(),
+                topic.chainLength(),
+                hasAllMembers(longest.getValue().logId(), witnesses.keySet())),
             findOffsetInTable(longest.getKey(), longest.getValue()));
     long endOffset = longest.getValue().endPosition().offset();
     if (fromOffset < endOffset) {

@@ -10,7 +10,6 @@ import io.chainlog.controller.state.DataLoss;
 import io.chainlog.controller.state.EpochRecord;
 import io.chainlog.controller.state.LogRecord;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -108,19 +107,21 @@ final class UnconfirmedEntries {
   }
 
   /**
-   * Returns the first unconfirmed offset of an adoption, which knows no chain. Every later head has
-   * an entry that as many replicas hold as a chain has members.
+   * Returns the first unconfirmed offset of an adoption, which knows no chain. A learner can hold
+   * an entry that a member lacks, so only the entries of all possible members are on every later
+   * head.
+   *
+   * @param hasAllMembers whether every disk that may have been a member's is among the witnesses
    */
-  static long findFirstOffset(Collection<ReplicaReport> witnesses, int chainLength) {
+  static long findFirstOffset(
+      Collection<ReplicaReport> witnesses, int chainLength, boolean hasAllMembers) {
     List<LogPosition> positions =
-        witnesses.stream()
-            .map(ReplicaReport::durablePosition)
-            .sorted(Comparator.reverseOrder())
-            .toList();
+        witnesses.stream().map(ReplicaReport::durablePosition).sorted().toList();
     long replicatedOffset =
-        positions.size() >= chainLength
-                && positions.get(chainLength - 1).epoch() == positions.getFirst().epoch()
-            ? positions.get(chainLength - 1).offset()
+        hasAllMembers
+                && positions.size() >= chainLength
+                && positions.getFirst().epoch() == positions.getLast().epoch()
+            ? positions.getFirst().offset()
             : 0;
     return witnesses.stream()
         .mapToLong(ReplicaReport::commitOffset)

@@ -20,6 +20,7 @@ import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
@@ -411,6 +412,65 @@ class UnconfirmedEntryScenarioTest extends Scenario {
     network.healNetwork();
 
     assertEntryIsHidden(4);
+  }
+
+  /**
+   * Leaves an entry on the head, the middle and the standby, and loses the chain that replaces it.
+   */
+  private long replaceEntryOfStandby(Runnable snapshotTask) {
+    startChain(3);
+    SimulatedNode standby = cluster.addNode();
+    while (getChain().learners().isEmpty()) {
+      appendEntries(10);
+      runFor(100);
+    }
+    // Most nodes must stay up, so that a spare can join the tail.
+    IntStream.range(0, 4).forEach(_ -> cluster.addNode());
+    runFor(2_000);
+    assertThat(getChain().learners()).containsExactly(standby.getProcess().getIdentity());
+    long offset = log.getCommitOffset();
+    List<SimulatedNode> holders = List.of(nodeA, nodeB, standby);
+    holders.forEach(this::isolateFromControllers);
+    dropMessagesTo(nodeC, PeerMessage.Replicate.class);
+    unconfirmedRequestId = createRequestId();
+    sendAppend(nodeA, unconfirmedRequestId);
+    waitUntilDurable(nodeB, offset + 1);
+    isolateFromServers(nodeC);
+    holders.forEach(holder -> waitUntilDurable(holder, offset + 1));
+    snapshotTask.run();
+    holders.forEach(SimulatedNode::losePower);
+    network.healNetwork();
+    assertThat(appendEntry(createRequestId())).isEqualTo(offset);
+    cluster.getNodes().stream()
+        .filter(node -> node.isRunning() && getReplica(node) != null)
+        .toList()
+        .forEach(SimulatedNode::wipeDisk);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    log.recordLostEnd(offset);
+    operator.setAdoptsNodeState(true);
+    return offset;
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void hidesTheEntryThatAStandbyHasInsteadOfTheLostTail() {
+    long offset = replaceEntryOfStandby(() -> {});
+
+    cluster.getConsensus().restoreLog(0);
+
+    assertEntryIsHidden(offset);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void hidesTheEntryThatAStandbyHasInsteadOfTheTailOfABackup() {
+    var tailImages = new ArrayList<MemoryDirectory>();
+    long offset =
+        replaceEntryOfStandby(() -> tailImages.add(nodeC.getDirectory().copySyncedState()));
+
+    nodeC.rollBackDisk(tailImages.getFirst());
+    operator.expectBackup();
+    cluster.getConsensus().restoreLog(0);
+
+    assertEntryIsHidden(offset);
   }
 
   /** The survivor's disk equals that in {@link #hidesTheReplacedEntryInAnAdoption}. */
