@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.chainlog.archive.format.LogIdMarkers;
 import io.chainlog.archive.format.StoredHistory;
 import io.chainlog.archive.read.ArchiveEnds;
 import io.chainlog.archive.store.MarkedObjectStore;
@@ -14,9 +15,13 @@ import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
+import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.admin.ArchivedLogStatus;
 import io.chainlog.cluster.archive.EndQuery;
 import io.chainlog.testkit.ExpectedFailure;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,6 +114,59 @@ class ArchiveRootTest extends ArchiveFixture {
 
     assertThat(findEndAfterStop(copyTimeMs)).isEqualTo(ArchiveEnd.NONE);
     assertThat(findEndAfterStop(copyTimeMs - 1).position().offset()).isEqualTo(36);
+  }
+
+  @Test
+  void continuesAfterAColdStartInNoRestartedCopyThatRanBeforeTheStop() {
+    ModelLog copy = log.copyLog(2);
+    copy.appendBatches(2);
+    copy.uploadAll(store);
+    long copyTimeMs = StoredHistory.readHistory(store, ModelLog.LOCATION, 2).timeMs();
+    ModelLog restartedCopy = copy.copyLog(3);
+    restartedCopy.appendBatches(1);
+    restartedCopy.uploadAll(store);
+
+    assertThat(findEndAfterStop(copyTimeMs)).isEqualTo(ArchiveEnd.NONE);
+    assertThat(findEndAfterStop(copyTimeMs - 1).position().offset()).isEqualTo(39);
+  }
+
+  @Test
+  void continuesAfterAColdStartInNoCopyThatWasAdoptedDuringTheStop() {
+    ModelLog copy = log.copyLog(2);
+    copy.lostRanges = List.of(new OffsetRange(30, 100));
+    copy.appendGap(70);
+    copy.appendBatches(2);
+    copy.uploadAll(store);
+    long copyTimeMs = StoredHistory.readHistory(store, ModelLog.LOCATION, 2).timeMs();
+
+    assertThat(findEndAfterStop(copyTimeMs - 1)).isEqualTo(ArchiveEnd.NONE);
+  }
+
+  /** Each object exists already, as if its creator was killed before its sync. */
+  @Test
+  void syncsTheObjectsOutsideAHistoryThatAnotherArchiverHasCreated() {
+    LogIdMarkers.storeMarker(store, 9);
+    var syncedKeys = new ArrayList<String>();
+    InvocationHandler recorder =
+        (_, method, arguments) -> {
+          if (method.getName().equals("syncObject")) {
+            syncedKeys.add((String) arguments[0]);
+          }
+          return method.invoke(store, arguments);
+        };
+    var recordingStore =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, recorder);
+
+    log.appendBatches(1);
+    log.uploadAll(recordingStore);
+    LogIdMarkers.storeMarker(recordingStore, 7);
+
+    assertThat(listKeys(store))
+        .filteredOn(key -> key.matches("writers/.*|log-ids/.*|.*/settings/.*"))
+        .hasSizeGreaterThanOrEqualTo(3)
+        .isSubsetOf(syncedKeys);
   }
 
   private ArchiveEnd findEndAfterStop(long stopTimeMs) {

@@ -12,8 +12,8 @@ import java.util.List;
  * @param hiddenRanges offsets that earlier decisions gave up, whatever the archive holds there
  * @param minOffset the archive is known to reach it, so the search waits instead of ending lower
  * @param stopTimeMs the last cluster time that the controllers recorded before a cold start, or 0.
- *     Disks from a snapshot do not know the histories that began later, so those count too. A copy
- *     of the cluster that ran beside it has an earlier one.
+ *     Disks from a snapshot do not know the histories that began later, so those count too, unless
+ *     they show that they are of a copy of the cluster.
  */
 public record ArchiveSearch(
     long lossEpoch,

@@ -13,9 +13,12 @@ public final class LogIdMarkers {
   private LogIdMarkers() {}
 
   public static void storeMarker(ObjectStore store, int logId) {
-    if (readHighestLogId(store) < logId) {
-      store.createObject(OffsetKeys.formatKey(DIRECTORY, logId), List.of(new byte[] {'\n'}));
+    int highestLogId = readHighestLogId(store);
+    String key = OffsetKeys.formatKey(DIRECTORY, Math.max(highestLogId, logId));
+    if (highestLogId < logId) {
+      store.createObject(key, List.of(new byte[] {'\n'}));
     }
+    store.syncObject(key);
   }
 
   /** Returns 0 without a marker. Only its key counts. */

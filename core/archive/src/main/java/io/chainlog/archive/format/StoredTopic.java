@@ -73,6 +73,10 @@ public record StoredTopic(
           store, formatSettingsKey(topic.name(), topic.topicId(), timeMs), stored);
       readTopic(store, topic.name(), topic.topicId());
     }
+    // The archiver that created the newest version may have been killed before its sync.
+    store
+        .listKeys(formatSettingsDirectory(topic.name(), topic.topicId()), "", 1)
+        .forEach(store::syncObject);
   }
 
   public TopicDescriptor decodeSettings() {

@@ -7,10 +7,12 @@ import io.chainlog.archive.format.EntryBlock;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.format.ObjectFooter;
 import io.chainlog.archive.format.ObjectName;
+import io.chainlog.archive.format.StoredHistory;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.store.ObjectStoreException;
 import io.chainlog.cluster.ArchiveEnd;
+import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
@@ -18,9 +20,11 @@ import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.archive.EndQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,8 +67,7 @@ public final class ArchiveEnds {
     ArchivedLog selected = null;
     ArchiveEnd end = null;
     var failures = new TreeMap<Long, ArchiveIntegrityException>();
-    for (ArchivedLog log :
-        listHistories(store, location, historyId, query.search().stopTimeMs(), failures)) {
+    for (ArchivedLog log : listHistories(store, location, historyId, query.search(), failures)) {
       try {
         if (agreesWithReplica(log, query)
             && (end == null
@@ -128,11 +131,11 @@ public final class ArchiveEnds {
       ObjectStore store,
       LogLocation location,
       long historyId,
-      long stopTimeMs,
+      ArchiveSearch search,
       Map<Long, ArchiveIntegrityException> failures) {
     var histories = new ArrayList<ArchivedLog>();
     var historyIds = new LinkedHashSet<Long>();
-    if (historyId == 0 || stopTimeMs > 0) {
+    if (historyId == 0 || search.stopTimeMs() > 0) {
       historyIds.addAll(location.listHistoryIds(store));
     }
     if (historyId != 0) {
@@ -141,7 +144,7 @@ public final class ArchiveEnds {
     for (long id : historyIds) {
       try {
         ArchivedLog log = ArchivedLog.openHistory(store, location, id);
-        if (historyId == 0 || id == historyId || log.getHistory().timeMs() > stopTimeMs) {
+        if (historyId == 0 || id == historyId || mayFollowStop(log, historyId, search)) {
           histories.add(log);
         }
       } catch (ArchiveIntegrityException e) {
@@ -150,6 +153,33 @@ public final class ArchiveEnds {
     }
     histories.sort(Comparator.comparingLong(log -> log.getHistory().timeMs()));
     return histories;
+  }
+
+  /**
+   * Returns whether {@code log} may be from a plain start of this cluster after the search's stop
+   * time. A copy of the cluster has the gap of its adoption, or an earlier history of its own.
+   */
+  private static boolean mayFollowStop(ArchivedLog log, long historyId, ArchiveSearch search) {
+    StoredHistory ancestor = log.getHistory();
+    if (ancestor.timeMs() <= search.stopTimeMs()
+        || !OffsetRanges.subtractRanges(ancestor.lostRanges(), search.hiddenRanges()).isEmpty()) {
+      return false;
+    }
+    Set<Long> visitedIds = new HashSet<>();
+    while (ancestor.timeMs() > search.stopTimeMs()) {
+      if (ancestor.parentId() == 0 || !visitedIds.add(ancestor.historyId())) {
+        return ancestor.parentId() == 0;
+      }
+      ancestor = StoredHistory.readHistory(log.getStore(), log.getLocation(), ancestor.parentId());
+    }
+    for (long id = historyId;
+        id != 0 && visitedIds.add(id);
+        id = StoredHistory.readHistory(log.getStore(), log.getLocation(), id).parentId()) {
+      if (id == ancestor.historyId()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** No epoch is issued in two histories, so one entry identifies all before it. */

@@ -33,5 +33,6 @@ final class ArchiveWriters {
       }
       store.createObject(key, List.of(new byte[] {'\n'}));
     }
+    store.syncObject(key);
   }
 }

@@ -116,8 +116,18 @@ public final class LogExpiry {
         store.deleteObjects(List.of(key));
         IdSummarizer.summarizeIds(log, endOffset);
         summary = IdSummary.readSummary(store, key);
+      } else {
+        syncSummaries(endOffset);
       }
       endOffset = summary.exact().range().fromOffset();
+    }
+  }
+
+  /** A summary can be of any history, and its creator may have been killed before its sync. */
+  private void syncSummaries(long endOffset) {
+    for (long historyId : log.getLocation().listHistoryIds(store)) {
+      store.syncObject(
+          OffsetKeys.formatKey(IdSummary.formatDirectory(log.getLocation(), historyId), endOffset));
     }
   }
 
