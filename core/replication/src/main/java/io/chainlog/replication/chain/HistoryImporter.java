@@ -7,6 +7,7 @@ import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.PeerMessage;
 import io.chainlog.protocol.RecordBatch;
+import io.chainlog.replication.LogBounds;
 import io.chainlog.replication.PeerMessenger;
 import io.chainlog.storage.LogStore;
 import java.util.ArrayList;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The source's history may be the inexact one, if an operator has resumed the log from a rebuilt
  * replica. A replica whose terms do not align therefore imports them too, but only if the source
- * has the same last batch. The source must also lack nothing, so that its terms contain every entry
- * that the log still needs.
+ * has the same last batch, or has trimmed it and knows its epoch. The source must also lack
+ * nothing, so that its terms contain every entry that the log still needs.
  */
 public final class HistoryImporter {
   private static final int MAX_MARKERS_PER_REPLY = 1024;
@@ -129,7 +130,7 @@ public final class HistoryImporter {
         });
   }
 
-  Progress importMarkers(PeerMessage.HistoryReply reply) {
+  Progress importMarkers(PeerMessage.HistoryReply reply, LogBounds bounds) {
     if (reply.hasConflictingBatch()) {
       return Progress.DIVERGED;
     }
@@ -142,14 +143,23 @@ public final class HistoryImporter {
     }
     EpochHistory history = log.getEpochHistory();
     if (needsEqualBatch) {
-      LogPosition batch = queriedBatch;
+      // Only a later lost end can have made the source's terms inexact. If no batch is left to
+      // compare, the epoch of the last entry decides, as it has for the replica's trim.
+      long lastOffset = log.getCommitOffset() - 1;
+      boolean isTrimmedBeforeLoss =
+          lastOffset >= 0
+              && lastOffset < Math.min(bounds.getTrimOffset(), bounds.getResumeOffset());
+      LogPosition batch =
+          isTrimmedBeforeLoss
+              ? new LogPosition(history.getEpochAt(lastOffset), lastOffset)
+              : queriedBatch;
       if (batch == null || !sourceHistory.containsBatch(batch.epoch(), batch.offset())) {
         return Progress.DIVERGED;
       }
       if (reply.hasMissingRanges()) {
         return Progress.NONE;
       }
-      if (!reply.hasEqualBatch()) {
+      if (!reply.hasEqualBatch() && !isTrimmedBeforeLoss) {
         return Progress.DIVERGED;
       }
       history = HistoryRepair.replacePrefix(history, batch, sourceHistory);

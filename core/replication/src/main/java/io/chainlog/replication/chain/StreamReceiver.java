@@ -151,7 +151,7 @@ final class StreamReceiver {
   }
 
   private void importHistory(PeerMessage.HistoryReply reply) {
-    switch (historyImporter.importMarkers(reply)) {
+    switch (historyImporter.importMarkers(reply, services.bounds())) {
       case DIVERGED -> recordDivergence("in the last held batch");
       case ADVANCED -> requestStream();
       case NONE -> {}

@@ -96,8 +96,7 @@ class RebuildScenarioTest extends Scenario {
     assertRecovery();
   }
 
-  @RepeatedTest(1)
-  @ExpectedFailure(bug = "trimmed-holder-behind-rebuilt-head", message = "diverged nodes")
+  @RepeatedTest(SEED_COUNT)
   void admitsIntactHolderWhoseLastBatchIsTrimmedBehindRebuiltHead() throws IOException {
     startChain(2);
     createTrimmedHistory();
@@ -109,6 +108,31 @@ class RebuildScenarioTest extends Scenario {
     runFor(5000);
 
     nodeA.startProcess();
+    runFor(3000);
+    operator.sendRequest(new AdminRequest.SetChainLength(Operator.TOPIC, 3, 2, false));
+    cluster.setChainLength(3, 2);
+    runFor(20_000);
+
+    assertThat(operator.listDivergedNodes()).as("diverged nodes").isEmpty();
+    assertRecovery();
+  }
+
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "trimmed-holder-behind-rebuilt-head", message = "diverged nodes")
+  void admitsIntactHolderOfEpochThatRebuiltHeadHasTrimmed() throws IOException {
+    startChain(3);
+    runFor(2000);
+    nodeC.crashProcess();
+    operator.sendRequest(new AdminRequest.SetChainLength(Operator.TOPIC, 2, 2, false));
+    cluster.setChainLength(2, 2);
+    waitForMembers(nodeA, nodeB);
+    restartNode(nodeA);
+    waitForMembers(nodeB, nodeA);
+    appendAndTrimEntries();
+    operator.sendRequest(new AdminRequest.DeclareNodeLost(nodeC.getName(), false));
+    resumeFromRebuiltReplica();
+
+    nodeC.startProcess();
     runFor(3000);
     operator.sendRequest(new AdminRequest.SetChainLength(Operator.TOPIC, 3, 2, false));
     cluster.setChainLength(3, 2);
@@ -390,6 +414,10 @@ class RebuildScenarioTest extends Scenario {
   private void createTrimmedHistory() {
     restartNode(nodeA);
     assertRecovery();
+    appendAndTrimEntries();
+  }
+
+  private void appendAndTrimEntries() {
     appendPastCache();
     appendPastCache();
     runFor(2000);
