@@ -1,8 +1,8 @@
 # An adoption counted a standby as a member
 
-- **Found by:** A model tester of 1.3.0 (tcore-3), on real processes.
+- **Found by:** A model tester of 1.3.0 (tcore-3 and tcore-4), on real processes.
 - **Symptom:** After an adoption, an offset that a lost chain had acknowledged was read with another entry, and the preview named none.
-- **Cause:** An entry counted as confirmed if as many replicas held it as the chain has members. A standby that cannot reach the tail follows the head, so head, middle and standby were three without the tail. A chain that is longer during a move has the same effect.
+- **Cause:** An entry counted as confirmed if as many replicas held it as the chain has members. A standby that cannot reach the tail follows the head, so head, middle and standby were three without the tail. A `chain_length` that was lowered later, or a chain that is longer during a move, has the same effect.
 - **Fix:** The replicas alone confirm an entry only if all of them hold it, and no disk that the catalog names as a possible member is missing. Commit offsets and the controllers' table confirm entries as before.
 - **Rejected, by reading:** Letting a learner take no uncommitted entry from the head. A chain that cannot commit needs such learners to become members, and the disks of 1.2.0 already have those entries.
 - **Test:** `UnconfirmedEntryScenarioTest.hidesTheEntryThatAStandbyHasInsteadOfTheLostTail` and `hidesTheEntryThatAStandbyHasInsteadOfTheTailOfABackup`.

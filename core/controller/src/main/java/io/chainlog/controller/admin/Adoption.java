@@ -440,6 +440,9 @@ public final class Adoption {
                 witnesses.values(),
                 countLostDisks(logId),
                 earlierLostDisks.getOrDefault(logId, List.of()));
+    if (risk == AdoptionGaps.Risk.NONE && mayHaveRunBelowMinimum(topic, logId, witnesses.size())) {
+      risk = AdoptionGaps.Risk.LOWERED_MINIMUM;
+    }
     // After a gap every checkpoint would count as lost, but those of a backup match its logs.
     boolean keepsCheckpoints = request.fromBackup() && topic.name().equals(TopicNames.CHECKPOINTS);
     long gapEndOffset =
@@ -513,6 +516,20 @@ public final class Adoption {
         indexes.stream()
             .filter(index -> lostNodeIds.contains(catalog.nodes().get(index).nodeId()))
             .count();
+  }
+
+  /**
+   * A lower {@code min_chain_length} applies without any catalog, so all remaining nodes may have
+   * missed it while they were down. A gap on that suspicion alone would lose every checkpoint.
+   */
+  private boolean mayHaveRunBelowMinimum(TopicDescriptor topic, int logId, int witnessCount) {
+    return countLostDisks(logId) > 0
+        && (eligibleIndexes.containsKey(logId) || witnessCount < topic.chainLength())
+        && !tableViews.containsKey(logId)
+        && !topic.name().equals(TopicNames.CHECKPOINTS)
+        && reports.values().stream()
+            .flatMap(byNode -> byNode.values().stream())
+            .allMatch(report -> report.epoch() == 0);
   }
 
   private boolean hasAllMembers(int logId, Set<NodeIdentity> witnesses) {

@@ -15,6 +15,8 @@ final class AdoptionGaps {
     NONE,
     /** Its only remaining disk may lack synced writes. */
     OLD_DISK,
+    /** Fewer lost disks may have formed a chain, after a decision that only they knew. */
+    LOWERED_MINIMUM,
     /** A later chain may have run without any remaining disk. */
     LOST_CHAIN
   }

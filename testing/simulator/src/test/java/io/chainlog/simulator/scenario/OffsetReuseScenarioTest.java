@@ -24,6 +24,7 @@ import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.Payloads;
 import io.chainlog.storage.LogStore;
 import io.chainlog.storage.memory.MemoryDirectory;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -67,6 +68,45 @@ class OffsetReuseScenarioTest extends Scenario {
     operator.sendRequest(new AdminRequest.ResumeLog(Operator.TOPIC, 0, false));
 
     assertThat(appendEntry(createRequestId())).isEqualTo(3);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void leavesAGapIfOnlyTheLostDiskKnewALowerMinimumChainLength() {
+    startChain(3);
+    runFor(2_000);
+    List.of(nodeB, nodeC).forEach(SimulatedNode::losePower);
+
+    loseSoleMemberAndControllers();
+
+    assertThat(appendEntry(createRequestId())).isGreaterThan(STEP);
+  }
+
+  /** The two nodes equal those of a cluster that has lost only the head and the controllers. */
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "minimum-lowered-in-partition", message = "the resume offset")
+  void leavesAGapIfRunningNodesHaveMissedALowerMinimumChainLength() {
+    startChain(3);
+    runFor(2_000);
+    List.of(nodeB, nodeC).forEach(this::isolateFromServers);
+
+    loseSoleMemberAndControllers();
+
+    assertThat(getReplica(nodeB).getEndOffset()).as("the resume offset").isGreaterThan(STEP);
+  }
+
+  private void loseSoleMemberAndControllers() {
+    operator.sendRequest(new AdminRequest.SetChainLength(Operator.TOPIC, 3, 1, false));
+    cluster.setChainLength(3, 1);
+    waitForMembers(nodeA);
+    appendEntries(5);
+    nodeA.wipeDisk();
+    log.recordLostEnd(3);
+    operator.setAdoptsNodeState(true);
+    cluster.getConsensus().restoreLog(0);
+    network.healNetwork();
+    cluster.getNodes().forEach(SimulatedNode::startProcess);
+    cluster.getNodes().forEach(client::closeConnection);
+    runFor(30_000);
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -201,14 +241,31 @@ class OffsetReuseScenarioTest extends Scenario {
   void leavesNoGapInAnAdoptionThatGivesUpOneOfThreeDisks() {
     startChain(3);
     runFor(2_000);
-    cluster.getNodes().forEach(SimulatedNode::losePower);
-    nodeA.wipeDisk();
 
+    adoptWithoutDiskOfHead();
+
+    assertThat(appendEntry(createRequestId())).isEqualTo(3);
+  }
+
+  /** The disks equal those in {@link #leavesAGapIfOnlyTheLostDiskKnewALowerMinimumChainLength}. */
+  @RepeatedTest(SEED_COUNT)
+  void keepsAllEntriesInAnAdoptionThatGivesUpOneOfThreeDisksAfterAPowerLoss() {
+    startChain(3);
+    runFor(2_000);
+    appendEntries(1);
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+
+    adoptWithoutDiskOfHead();
+
+    assertRecovery();
+    assertThat(getChain().repairs().acceptedLosses().getFirst().fromOffset()).isEqualTo(4);
+  }
+
+  private void adoptWithoutDiskOfHead() {
+    nodeA.wipeDisk();
     operator.setAdoptsNodeState(true);
     cluster.getConsensus().restoreLog(0);
     cluster.getNodes().forEach(SimulatedNode::startProcess);
-
-    assertThat(appendEntry(createRequestId())).isEqualTo(3);
   }
 
   @RepeatedTest(SEED_COUNT)
