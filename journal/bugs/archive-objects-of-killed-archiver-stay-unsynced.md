@@ -5,4 +5,4 @@
 - **Cause:** The next archiver found the object, and did not sync it. The same held for `writers/`, `log-ids/` and a summary on which an expiry relies.
 - **Fix:** Each is synced whoever has created it, as entry objects and histories are.
 - **Test:** `ArchiveRootTest.syncsTheObjectsOutsideAHistoryThatAnotherArchiverHasCreated`. The sync of the summary has no test of its own.
-- **Cost:** A listing for each job of log 0, and syncs of clean directories.
+- **Cost:** Syncs of clean directories in each job of log 0.

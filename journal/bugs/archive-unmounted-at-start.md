@@ -5,5 +5,6 @@
 - **Cause:** A new archive has no marker yet, so its empty directory shows nothing.
 - **Fix:** The archiver creates no archive below an entry of `/etc/fstab` that is not mounted, which is the check of `data-dir` (`MountTables`).
 - **Open:** Nothing shows a volume that is mounted by other means. Remembering former URLs was rejected: `none` and then the same URL is the documented way to start a new archive there.
+- **No further fix exists:** In one run the empty directory is meant to hold the archive, and in the other a volume will be mounted on it later. The commands and the file system are equal until then, and the first run must create the archive. The objects stay below the mount point, and a location without its archive stops further trims.
 - **Test:** `DirectoryObjectStoreTest.createsNoArchiveBelowAnUnmountedEntryOfTheFileSystemTable`. `ArchiveRootTest.createsNoArchiveBelowAMountPointWhenItsUrlIsSetAgain` is expected to fail.
 - **Cost:** None.

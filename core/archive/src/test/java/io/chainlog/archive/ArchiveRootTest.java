@@ -15,7 +15,6 @@ import io.chainlog.cluster.ArchiveEnd;
 import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
-import io.chainlog.cluster.OffsetRange;
 import io.chainlog.cluster.admin.ArchivedLogStatus;
 import io.chainlog.cluster.archive.EndQuery;
 import io.chainlog.testkit.ExpectedFailure;
@@ -105,43 +104,6 @@ class ArchiveRootTest extends ArchiveFixture {
         .isEqualTo(new LogPosition(2, 60));
   }
 
-  @Test
-  void continuesAfterAColdStartOnlyInAHistoryThatBeganAfterTheStop() {
-    ModelLog copy = log.copyLog(2);
-    copy.appendBatches(2);
-    copy.uploadAll(store);
-    long copyTimeMs = StoredHistory.readHistory(store, ModelLog.LOCATION, 2).timeMs();
-
-    assertThat(findEndAfterStop(copyTimeMs)).isEqualTo(ArchiveEnd.NONE);
-    assertThat(findEndAfterStop(copyTimeMs - 1).position().offset()).isEqualTo(36);
-  }
-
-  @Test
-  void continuesAfterAColdStartInNoRestartedCopyThatRanBeforeTheStop() {
-    ModelLog copy = log.copyLog(2);
-    copy.appendBatches(2);
-    copy.uploadAll(store);
-    long copyTimeMs = StoredHistory.readHistory(store, ModelLog.LOCATION, 2).timeMs();
-    ModelLog restartedCopy = copy.copyLog(3);
-    restartedCopy.appendBatches(1);
-    restartedCopy.uploadAll(store);
-
-    assertThat(findEndAfterStop(copyTimeMs)).isEqualTo(ArchiveEnd.NONE);
-    assertThat(findEndAfterStop(copyTimeMs - 1).position().offset()).isEqualTo(39);
-  }
-
-  @Test
-  void continuesAfterAColdStartInNoCopyThatWasAdoptedDuringTheStop() {
-    ModelLog copy = log.copyLog(2);
-    copy.lostRanges = List.of(new OffsetRange(30, 100));
-    copy.appendGap(70);
-    copy.appendBatches(2);
-    copy.uploadAll(store);
-    long copyTimeMs = StoredHistory.readHistory(store, ModelLog.LOCATION, 2).timeMs();
-
-    assertThat(findEndAfterStop(copyTimeMs - 1)).isEqualTo(ArchiveEnd.NONE);
-  }
-
   /** Each object exists already, as if its creator was killed before its sync. */
   @Test
   void syncsTheObjectsOutsideAHistoryThatAnotherArchiverHasCreated() {
@@ -167,13 +129,6 @@ class ArchiveRootTest extends ArchiveFixture {
         .filteredOn(key -> key.matches("writers/.*|log-ids/.*|.*/settings/.*"))
         .hasSizeGreaterThanOrEqualTo(3)
         .isSubsetOf(syncedKeys);
-  }
-
-  private ArchiveEnd findEndAfterStop(long stopTimeMs) {
-    var epochs = EpochHistory.createHistory(List.of(new LogPosition(1, 0)));
-    var search = new ArchiveSearch(5, List.of(), 0, stopTimeMs);
-    return ArchiveEnds.findContinuation(
-        store, ModelLog.LOCATION, 1, new EndQuery(search, 5, 0, epochs, 30, 30, 30));
   }
 
   @Test

@@ -68,15 +68,17 @@ public record StoredTopic(
     var stored =
         new StoredTopic(
             topic.name(), topic.topicId(), topic.logIds().size(), topic.keyHash(), settings);
-    if (!stored.isNewestVersion(store)) {
-      JsonDocuments.createDocument(
-          store, formatSettingsKey(topic.name(), topic.topicId(), timeMs), stored);
-      readTopic(store, topic.name(), topic.topicId());
+    List<String> keys =
+        store.listKeys(formatSettingsDirectory(topic.name(), topic.topicId()), "", 1);
+    if (!keys.isEmpty() && stored.equals(findIntactVersion(store, keys.getFirst()))) {
+      // Its creator may have been killed before its sync.
+      store.syncObject(keys.getFirst());
+      return;
     }
-    // The archiver that created the newest version may have been killed before its sync.
-    store
-        .listKeys(formatSettingsDirectory(topic.name(), topic.topicId()), "", 1)
-        .forEach(store::syncObject);
+    String key = formatSettingsKey(topic.name(), topic.topicId(), timeMs);
+    JsonDocuments.createDocument(store, key, stored);
+    store.syncObject(key);
+    readTopic(store, topic.name(), topic.topicId());
   }
 
   public TopicDescriptor decodeSettings() {
@@ -106,14 +108,6 @@ public record StoredTopic(
       return JsonDocuments.findDocument(store, key, StoredTopic.class);
     } catch (ArchiveIntegrityException _) {
       return null;
-    }
-  }
-
-  private boolean isNewestVersion(ObjectStore store) {
-    try {
-      return equals(readTopic(store, name, topicId));
-    } catch (ArchiveIntegrityException _) {
-      return false;
     }
   }
 }

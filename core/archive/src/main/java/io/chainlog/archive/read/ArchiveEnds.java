@@ -7,12 +7,10 @@ import io.chainlog.archive.format.EntryBlock;
 import io.chainlog.archive.format.LogLocation;
 import io.chainlog.archive.format.ObjectFooter;
 import io.chainlog.archive.format.ObjectName;
-import io.chainlog.archive.format.StoredHistory;
 import io.chainlog.archive.store.ArchiveIntegrityException;
 import io.chainlog.archive.store.ObjectStore;
 import io.chainlog.archive.store.ObjectStoreException;
 import io.chainlog.cluster.ArchiveEnd;
-import io.chainlog.cluster.ArchiveSearch;
 import io.chainlog.cluster.EpochHistory;
 import io.chainlog.cluster.LogPosition;
 import io.chainlog.cluster.OffsetRange;
@@ -20,11 +18,8 @@ import io.chainlog.cluster.OffsetRanges;
 import io.chainlog.cluster.archive.EndQuery;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,15 +54,14 @@ public final class ArchiveEnds {
    * of the earlier choice, which that of a copy of the cluster has not. A choice that adds nothing
    * to the replica excludes none, because a later history can start after its end.
    *
-   * @param historyId unless it is 0, the only history to consider from before the search's stop
-   *     time
+   * @param historyId the only history to consider, or 0
    */
   public static ArchiveEnd findContinuation(
       ObjectStore store, LogLocation location, long historyId, EndQuery query) {
     ArchivedLog selected = null;
     ArchiveEnd end = null;
     var failures = new TreeMap<Long, ArchiveIntegrityException>();
-    for (ArchivedLog log : listHistories(store, location, historyId, query.search(), failures)) {
+    for (ArchivedLog log : listHistories(store, location, historyId, failures)) {
       try {
         if (agreesWithReplica(log, query)
             && (end == null
@@ -131,55 +125,17 @@ public final class ArchiveEnds {
       ObjectStore store,
       LogLocation location,
       long historyId,
-      ArchiveSearch search,
       Map<Long, ArchiveIntegrityException> failures) {
     var histories = new ArrayList<ArchivedLog>();
-    var historyIds = new LinkedHashSet<Long>();
-    if (historyId == 0 || search.stopTimeMs() > 0) {
-      historyIds.addAll(location.listHistoryIds(store));
-    }
-    if (historyId != 0) {
-      historyIds.add(historyId);
-    }
-    for (long id : historyIds) {
+    for (long id : historyId == 0 ? location.listHistoryIds(store) : List.of(historyId)) {
       try {
-        ArchivedLog log = ArchivedLog.openHistory(store, location, id);
-        if (historyId == 0 || id == historyId || mayFollowStop(log, historyId, search)) {
-          histories.add(log);
-        }
+        histories.add(ArchivedLog.openHistory(store, location, id));
       } catch (ArchiveIntegrityException e) {
         failures.put(id, e);
       }
     }
     histories.sort(Comparator.comparingLong(log -> log.getHistory().timeMs()));
     return histories;
-  }
-
-  /**
-   * Returns whether {@code log} may be from a plain start of this cluster after the search's stop
-   * time. A copy of the cluster has the gap of its adoption, or an earlier history of its own.
-   */
-  private static boolean mayFollowStop(ArchivedLog log, long historyId, ArchiveSearch search) {
-    StoredHistory ancestor = log.getHistory();
-    if (ancestor.timeMs() <= search.stopTimeMs()
-        || !OffsetRanges.subtractRanges(ancestor.lostRanges(), search.hiddenRanges()).isEmpty()) {
-      return false;
-    }
-    Set<Long> visitedIds = new HashSet<>();
-    while (ancestor.timeMs() > search.stopTimeMs()) {
-      if (ancestor.parentId() == 0 || !visitedIds.add(ancestor.historyId())) {
-        return ancestor.parentId() == 0;
-      }
-      ancestor = StoredHistory.readHistory(log.getStore(), log.getLocation(), ancestor.parentId());
-    }
-    for (long id = historyId;
-        id != 0 && visitedIds.add(id);
-        id = StoredHistory.readHistory(log.getStore(), log.getLocation(), id).parentId()) {
-      if (id == ancestor.historyId()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** No epoch is issued in two histories, so one entry identifies all before it. */

@@ -36,21 +36,13 @@ public final class ArchiveRecovery {
 
   /** Orders a search for the lost end of {@code lossEpoch}, unless {@code log} has one pending. */
   static LogRecord orderSearch(TopicDescriptor topic, LogRecord log, long lossEpoch) {
-    return orderSearch(topic, log, lossEpoch, /* stopTimeMs= */ 0);
-  }
-
-  /** Orders a search with an {@link ArchiveSearch#stopTimeMs}. */
-  static LogRecord orderSearch(
-      TopicDescriptor topic, LogRecord log, long lossEpoch, long stopTimeMs) {
     ArchiveSearch search = log.chain().repairs().archiveSearch();
     if (!topic.archive().isEnabled()) {
       search = null;
     } else if (search == null) {
       List<DataLoss> earlierLosses =
           log.dataLosses().stream().filter(loss -> loss.epoch() < lossEpoch).toList();
-      search =
-          new ArchiveSearch(
-              lossEpoch, ArchiveRules.listRangesWithLostIds(earlierLosses), 0, stopTimeMs);
+      search = new ArchiveSearch(lossEpoch, ArchiveRules.listRangesWithLostIds(earlierLosses), 0);
     }
     return log.editLog().setArchiveSearch(search).buildLog();
   }

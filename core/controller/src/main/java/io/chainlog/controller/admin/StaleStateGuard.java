@@ -260,7 +260,6 @@ public final class StaleStateGuard {
     var changes = new ArrayList<Change>();
     changes.add(new Change.PutSettings(state.getSettings().withRestore(next)));
     var signs = new RollbackSigns(state, observations.viewNodes(nowMs));
-    long stopTimeMs = getStopTimeMs();
     for (LogRecord log : logs) {
       TopicDescriptor topic = state.getTopicOfLog(log).value();
       // Only the archive can show that all disks are old. A read-only one may be another cluster's,
@@ -270,7 +269,7 @@ public final class StaleStateGuard {
                   && !topic.archive().readOnly()
                   && !topic.name().equals(TopicNames.CHECKPOINTS)
                   && signs.haveAllSourcesRestarted(log)
-              ? ArchiveRecovery.orderSearch(topic, log, next.baseEpoch() + 1, stopTimeMs)
+              ? ArchiveRecovery.orderSearch(topic, log, next.baseEpoch() + 1)
               : log;
       if (!nextLog.equals(state.getLog(log.chain().logId()))) {
         changes.add(new Change.PutLog(nextLog, null));

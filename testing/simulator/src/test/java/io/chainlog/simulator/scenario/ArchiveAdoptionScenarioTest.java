@@ -1,6 +1,7 @@
 package io.chainlog.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.chainlog.archive.store.MemoryObjectStore;
 import io.chainlog.cluster.OffsetRange;
@@ -12,7 +13,9 @@ import io.chainlog.simulator.cluster.ClusterShape;
 import io.chainlog.simulator.cluster.SimulatedCluster;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.CommittedEntry;
+import io.chainlog.simulator.invariant.PromiseViolationError;
 import io.chainlog.storage.memory.MemoryDirectory;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
@@ -63,7 +66,8 @@ class ArchiveAdoptionScenarioTest extends ArchivedScenario {
   }
 
   /** The start after the snapshots continues the archive in a history that they do not know. */
-  @RepeatedTest(SEED_COUNT)
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "backup-offsets", message = "the start on the snapshots")
   void noticesSnapshotsOfAStoppedClusterAtAColdStart() {
     archiveEntries(10);
     List<MemoryDirectory> backups = copyDisks();
@@ -78,6 +82,9 @@ class ArchiveAdoptionScenarioTest extends ArchivedScenario {
 
     startFromSnapshots(backups, commandCount);
 
+    assertThat(catchThrowableOfType(PromiseViolationError.class, () -> runFor(30_000)))
+        .as("the start on the snapshots")
+        .isNull();
     assertResumption();
   }
 
