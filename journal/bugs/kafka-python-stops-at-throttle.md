@@ -5,4 +5,5 @@
 - **Cause:** Its sender sleeps for `connection_delay`, which is infinite for a throttled connection.
 - **Fix:** It gets no `throttle_time_ms`. The broker delays the next Produce request of every client, so the quota still applies.
 - **Test:** `KafkaPythonIT.continuesAboveAQuota`. Seen to fail without the fix.
+- **Rerun:** The script holds for all three clients.
 - **Cost:** The pause of up to 20 s counts toward its `request_timeout_ms`, which is 30 s by default.

@@ -5,4 +5,5 @@
 - **Cause:** Only reads of the archive ran in the background. The range query of the compacted log succeeded, and the response waited for the read.
 - **Fix:** Any read that takes over 1 s continues in the background, as one of the archive does, and later fetches of that connection do not wait for it.
 - **Test:** `KafkaReadIT.respondsWithoutThePartitionOfAnUnreadableSnapshot`. Seen to fail without the fix.
+- **Rerun:** The script holds: the healthy partition waits up to 2.1 s.
 - **Cost:** One timer for each group of reads. The other partitions wait 1 s for each new attempt.

@@ -247,6 +247,21 @@ final class KafkaReadIT {
     }
   }
 
+  /** The search would otherwise block the connection beyond the socket's timeout. */
+  @Test
+  void endsATimeSearchThatMakesNoProgress() throws Exception {
+    trimToArchive(10);
+    Path logs = directory.resolve("archive/topics");
+    Files.move(logs, directory.resolve("moved"));
+    Files.createSymbolicLink(logs, logs);
+
+    try (var librdkafka = openLibrdkafkaSocket()) {
+      librdkafka.sendRequest(createSearch(), 1);
+
+      assertThat(readSearchResult(librdkafka).errorCode()).isNotZero();
+    }
+  }
+
   @Test
   void continuesASlowTimeSearchForAClientThatDoesNotRetry() throws Exception {
     trimToArchive(10);
@@ -254,25 +269,11 @@ final class KafkaReadIT {
     Path movedLogs = Files.move(logs, directory.resolve("moved"));
     // A read through a link to itself fails with an I/O error.
     Files.createSymbolicLink(logs, logs);
-    var partition = new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(1);
-    var search =
-        new ListOffsetsRequestData()
-            .setTopics(
-                List.of(
-                    new ListOffsetsRequestData.ListOffsetsTopic()
-                        .setName(LOG.topic())
-                        .setPartitions(List.of(partition))));
 
-    try (var librdkafka = openSocket();
+    try (var librdkafka = openLibrdkafkaSocket();
         var other = openSocket()) {
-      librdkafka.callApi(
-          new ApiVersionsRequestData()
-              .setClientSoftwareName("librdkafka")
-              .setClientSoftwareVersion("2.13.2"),
-          3,
-          new ApiVersionsResponseData());
-      librdkafka.sendRequest(search, 1);
-      other.sendRequest(search, 1);
+      librdkafka.sendRequest(createSearch(), 1);
+      other.sendRequest(createSearch(), 1);
       assertThat(readSearchResult(other).errorCode()).isNotZero();
       Files.delete(logs);
       Files.move(movedLogs, logs);
@@ -324,6 +325,27 @@ final class KafkaReadIT {
     cli.runCommand("log trim --topic parcels --log 0 --before %d --yes".formatted(startOffset))
         .assertSuccess();
     createWait("the trim").until(() -> findLog(LOG.topic()).startOffset() == startOffset);
+  }
+
+  private KafkaSocket openLibrdkafkaSocket() throws IOException {
+    KafkaSocket socket = openSocket();
+    socket.callApi(
+        new ApiVersionsRequestData()
+            .setClientSoftwareName("librdkafka")
+            .setClientSoftwareVersion("2.13.2"),
+        3,
+        new ApiVersionsResponseData());
+    return socket;
+  }
+
+  private static ListOffsetsRequestData createSearch() {
+    var partition = new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(1);
+    return new ListOffsetsRequestData()
+        .setTopics(
+            List.of(
+                new ListOffsetsRequestData.ListOffsetsTopic()
+                    .setName(LOG.topic())
+                    .setPartitions(List.of(partition))));
   }
 
   private static ListOffsetsPartitionResponse readSearchResult(KafkaSocket socket)

@@ -11,6 +11,7 @@ import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.LostEndMessage;
 import io.chainlog.protocol.LostRangeMessage;
 import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +23,7 @@ import org.apache.kafka.common.protocol.Errors;
  * Finds the first record whose Kafka timestamp is at or after a time. The node's index gives an
  * offset below which there is none, and the search scans from there. After a backfill that can take
  * longer than a request may, so the request fails, and its retry continues the scan. For a client
- * that does not retry, the search goes on until that client disconnects at its own timeout.
+ * that does not retry, the search goes on while the searches of its connection make progress.
  */
 final class TimeSearch {
   /** Below the request timeout of Java's client, which then retries. */
@@ -30,6 +31,10 @@ final class TimeSearch {
 
   /** The highest {@code socket.timeout.ms} of librdkafka. */
   private static final long UNRETRIED_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  /** When a search of the connection has last started, advanced or found its result. */
+  private static final AttributeKey<Long> PROGRESS_NANOS =
+      AttributeKey.valueOf("timeSearchProgressNanos");
 
   private static final int MAX_ENTRIES_PER_READ = 10_000;
 
@@ -59,6 +64,7 @@ final class TimeSearch {
         System.nanoTime() + (isRetriedByClient ? SCAN_TIMEOUT_NANOS : UNRETRIED_TIMEOUT_NANOS);
     this.log = log;
     this.timestampMs = timestampMs;
+    recordProgress();
   }
 
   /** Kafka's search considers the retained records, whatever was deleted before them. */
@@ -74,6 +80,11 @@ final class TimeSearch {
                     : CompletableFuture.failedFuture(failure))
         .thenCompose(
             offset -> scanRecords(Math.max(Math.max(offset, minOffset), scannedOffset.get())))
+        .thenApply(
+            response -> {
+              recordProgress();
+              return response;
+            })
         .exceptionallyCompose(
             failure -> {
               ErrorCode code = ChainlogException.findErrorCode(failure);
@@ -87,13 +98,23 @@ final class TimeSearch {
             });
   }
 
+  private void recordProgress() {
+    channel.attr(PROGRESS_NANOS).set(System.nanoTime());
+  }
+
+  /** The connection's fetches wait behind the search, so it does not outlast a store's outage. */
   private boolean hasExpired() {
-    return System.nanoTime() - deadlineNanos > 0 || !channel.isActive();
+    long nowNanos = System.nanoTime();
+    return nowNanos - deadlineNanos > 0
+        || nowNanos - channel.attr(PROGRESS_NANOS).get() > SCAN_TIMEOUT_NANOS
+        || !channel.isActive();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // thenCompose takes the nested future.
   private CompletableFuture<ListOffsetsPartitionResponse> scanRecords(long offset) {
-    scannedOffset.accumulateAndGet(offset, Math::max);
+    if (scannedOffset.getAndAccumulate(offset, Math::max) < offset) {
+      recordProgress();
+    }
     if (hasExpired()) {
       return CompletableFuture.failedFuture(Errors.NOT_LEADER_OR_FOLLOWER.exception());
     }
