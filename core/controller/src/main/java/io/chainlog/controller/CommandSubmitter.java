@@ -1,5 +1,6 @@
 package io.chainlog.controller;
 
+import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.controller.retention.ClockEstimator;
 import io.chainlog.controller.retention.RetentionRules;
 import io.chainlog.controller.session.PublishedState;
@@ -108,6 +109,10 @@ final class CommandSubmitter {
         !isHalted.getAsBoolean()
             && clock.isRecordable(nowMs)
             && RetentionRules.planSuspensions(state, timeMs).isEmpty();
+    boolean isTimeUndecided =
+        state.getClusterVersion() >= ClusterVersion.RELEASE_1_3
+            && !isHalted.getAsBoolean()
+            && clock.isUndecided(nowMs);
     var partScope =
         finalScope == Command.Scope.LAST_PART
             ? Command.Scope.MIDDLE_PART
@@ -123,7 +128,8 @@ final class CommandSubmitter {
               commitOffsets,
               count == changes.size() ? finalScope : partScope,
               recordsTime,
-              mayFollowRollback);
+              mayFollowRollback,
+              isTimeUndecided);
       byte[] bytes = encodeCommand(command);
       if (bytes.length <= MAX_COMMAND_BYTES || count <= 1) {
         if (count > 0) {

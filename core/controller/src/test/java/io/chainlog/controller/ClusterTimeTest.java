@@ -486,6 +486,27 @@ class ClusterTimeTest {
     assertThat(slowNode.clusterTime.hostCount()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false, 1", "2000, false, 0", "60000, false, 0", "2000, true, 1"})
+  void limitsTimestampsAtResumptionOnlyIfTimeWasRecordedUntilPowerLoss(
+      long skewMs, boolean isCorrected, int expectedLimitCount) {
+    var cluster = ModelCluster.startCluster(3, 1, 0);
+    ModelNode skewedNode = cluster.nodes.getFirst();
+    cluster.nodes.forEach(node -> node.hostLabel = node == skewedNode ? "a" : "b");
+    skewedNode.clockSkewMs = skewMs;
+    restartAfterPowerLoss(cluster, /* startedNodeCount= */ 3);
+    skewedNode.clockSkewMs = isCorrected ? 0 : skewMs;
+    cluster.runFor(5000);
+    restartAfterPowerLoss(cluster, /* startedNodeCount= */ 2);
+
+    assertThat(cluster.sendAdmin(new AdminRequest.ResumeAllLogs(false)))
+        .isInstanceOf(AdminResponse.Result.class);
+
+    cluster.runFor(1000);
+    assertThat(cluster.nodes.getFirst().chains.get(0).repairs().timeLimits())
+        .hasSize(expectedLimitCount);
+  }
+
   @Test
   void continuesRememberedTimeIfOnlyRunningHostDiffersSlightly() {
     var cluster = new ModelCluster(3);
@@ -525,6 +546,15 @@ class ClusterTimeTest {
     assertThat(cluster.nodes.getFirst().clusterTime)
         .as("cluster time for appends")
         .isNotEqualTo(ClusterTime.PENDING);
+  }
+
+  private static void restartAfterPowerLoss(ModelCluster cluster, int startedNodeCount) {
+    cluster.core.handleLeadershipLoss();
+    cluster.nodes.forEach(ModelNode::killProcess);
+    cluster.scheduler.skipTime(100_000);
+    cluster.restartControllers(cluster.core.createSnapshot());
+    cluster.nodes.stream().limit(startedNodeCount).forEach(ModelNode::startProcess);
+    cluster.runFor(20_000);
   }
 
   /** Restarts all processes after an outage, in which the first host's clock has got a skew. */

@@ -52,7 +52,8 @@ class CoreDriverTest {
     var channel = new EmbeddedChannel();
     var scheduler = new EventLoopScheduler(channel.eventLoop(), _ -> {});
     var driver = new CoreDriver(scheduler, false, _ -> {});
-    var command = new Command(1, 1, 0, 0, List.of(), List.of(), Command.Scope.CLUSTER, true, false);
+    var command =
+        new Command(1, 1, 0, 0, List.of(), List.of(), Command.Scope.CLUSTER, true, false, false);
     var probe = new AtomicReference<CompletableFuture<Void>>();
     var wasProbeDone = new AtomicBoolean();
     driver.applyCommand(StateCodec.encodeCommand(command, ClusterVersion.OLDEST));

@@ -280,9 +280,14 @@ public final class StaleStateGuard {
     return changes;
   }
 
-  /** Returns the last cluster time before the halt, or 0 if no order can carry it yet. */
+  /**
+   * Returns the last cluster time before the halt, or 0 if it is unknown or no order can carry it.
+   */
   long getStopTimeMs() {
-    return state.getClusterVersion() >= ClusterVersion.RELEASE_1_3 ? state.getRecordedTimeMs() : 0;
+    return state.getClusterVersion() >= ClusterVersion.RELEASE_1_3
+            && !state.isRecordedTimeOutdated()
+        ? state.getRecordedTimeMs()
+        : 0;
   }
 
   RestoreRecord confirmTable(long nowMs, long clusterTimeMs) {

@@ -159,6 +159,13 @@ public final class ClockEstimator {
     return isSettled(nowMs) && !hasUsedTiedClock;
   }
 
+  /** Returns whether every running node has polled, and their clocks give no time to record. */
+  public boolean isUndecided(long nowMs) {
+    return !samples.isEmpty()
+        && nowMs - firstSampleTimeMs >= SETTLING_DELAY_MS
+        && !isRecordable(nowMs);
+  }
+
   public Estimate getEstimate() {
     return estimate;
   }

@@ -65,6 +65,7 @@ public final class ClusterState {
 
   private Lineage lineage = Lineage.EMPTY;
   private long recordedTimeMs;
+  private boolean recordedTimeOutdated;
 
   /** Increases with each command that changed what nodes see. */
   private long tableVersion;
@@ -81,6 +82,7 @@ public final class ClusterState {
     state.revisions.restoreSnapshot(snapshot);
     state.catalogVersion = snapshot.catalogVersion();
     state.recordedTimeMs = snapshot.recordedTimeMs();
+    state.recordedTimeOutdated = snapshot.recordedTimeOutdated();
     state.lineage = new Lineage(snapshot.leaderships());
     state.adminChanges.addAll(snapshot.adminChanges());
     snapshot.deletedTopics().forEach(state::deleteTopic);
@@ -122,7 +124,8 @@ public final class ClusterState {
         getAdminChanges(),
         new TreeMap<>(reservedTopicNames),
         ClusterVersion.encodeField(clusterVersion),
-        gateways);
+        gateways,
+        recordedTimeOutdated);
   }
 
   /** Returns whether the command has changes, and the state is as they require. */
@@ -138,6 +141,8 @@ public final class ClusterState {
     if (command.recordsTime() || logs.isEmpty()) {
       recordedTimeMs = command.timeMs();
     }
+    recordedTimeOutdated =
+        !command.recordsTime() && (recordedTimeOutdated || command.timeUndecided());
     for (var commit : command.commitOffsets()) {
       if (hasLog(commit.logId()) && getLog(commit.logId()).chain().epoch() == commit.epoch()) {
         commitOffsets.merge(commit.logId(), commit.offset(), Math::max);
@@ -431,6 +436,11 @@ public final class ClusterState {
   /** Returns the last cluster time at which the cluster is known to have run, or 0. */
   public long getRecordedTimeMs() {
     return recordedTimeMs;
+  }
+
+  /** Returns whether logs may have run for any duration after {@link #getRecordedTimeMs}. */
+  public boolean isRecordedTimeOutdated() {
+    return recordedTimeOutdated;
   }
 
   /** Returns the retained changes by operators, oldest first. */

@@ -1,6 +1,8 @@
 package io.chainlog.controller.state;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.chainlog.cluster.ClusterVersion;
+import io.chainlog.cluster.wire.SinceVersion;
 import java.util.List;
 
 /**
@@ -16,6 +18,7 @@ import java.util.List;
  * @param mayFollowRollback whether the leader cannot rule out that the log has lost committed
  *     commands. It applies unconditionally, because later leaders trust a log with any such
  *     command.
+ * @param timeUndecided whether the logs may run although the hosts' clocks give no time to record
  */
 public record Command(
     long leadershipId,
@@ -26,7 +29,8 @@ public record Command(
     List<CommitOffset> commitOffsets,
     @JsonProperty(defaultValue = "\"CLUSTER\"") Scope scope,
     @JsonProperty(defaultValue = "true") boolean recordsTime,
-    @JsonProperty(defaultValue = "false") boolean mayFollowRollback) {
+    @JsonProperty(defaultValue = "false") boolean mayFollowRollback,
+    @SinceVersion(ClusterVersion.RELEASE_1_3) boolean timeUndecided) {
 
   /** What the changes depend on. All but {@code LOGS} need the state at {@code baseRevision}. */
   public enum Scope {

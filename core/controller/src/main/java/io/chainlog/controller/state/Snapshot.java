@@ -35,4 +35,5 @@ public record Snapshot(
     @JsonProperty(defaultValue = "[]") List<AdminChange> adminChanges,
     @JsonProperty(defaultValue = "{}") Map<String, Long> reservedTopicNames,
     @SinceVersion(ClusterVersion.RELEASE_1_2) int clusterVersion,
-    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable Versioned<GatewayList> gateways) {}
+    @SinceVersion(ClusterVersion.RELEASE_1_2) @Nullable Versioned<GatewayList> gateways,
+    @SinceVersion(ClusterVersion.RELEASE_1_3) boolean recordedTimeOutdated) {}

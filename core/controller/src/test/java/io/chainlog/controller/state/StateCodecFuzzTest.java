@@ -27,6 +27,7 @@ class StateCodecFuzzTest {
                     List.of(new Command.CommitOffset(3, 1, 9)),
                     Command.Scope.CLUSTER,
                     true,
+                    false,
                     false),
                 ClusterVersion.OLDEST),
             StateCodec.encodeSnapshot(new ClusterState().createSnapshot()))
