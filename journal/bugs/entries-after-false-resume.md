@@ -6,8 +6,9 @@
 - **Fix:** The time tells them apart. No head admits an append more than 3 s after the controllers have stopped, so after a power loss no batch is much later than their recorded time. The command stores that time plus 10 s (`RepairOrders.TimeLimit`, cluster version 5).
   A replica with a later batch of those epochs treats all its entries as committed in a truncation and in a deletion (`DataDestroyer.findKeptOffset`), and so becomes `DIVERGED`.
 - **Test:** `ControllerRestartScenarioTest.keepsLastEntryOfHeadThatRejoinsAfterResumptionFromSnapshots` and `keepsLastEntryOfSurplusReplicaAfterResumptionFromSnapshots`. `readmitsHeadWithUncommittedEntryAfterResumption` is the true power loss.
+- **One log:** The first fix covered only a command that ends a halt, as a model tester showed (tfixcore-1). A halt that ends by itself now keeps its stop time for the waiting logs; `keepsLastEntryOfHeadAfterResumptionOfOneLogFromSnapshots` tests that.
 - **Cost:** 16 bytes for each log and such command. If the recorded time lags by over 7 s at a true power loss, a head with an uncommitted suffix needs `log delete-replica`.
-- **Open:** Snapshots from the last 10 s before the crash, and a command that ends no halt, as when only members were restored. The entries must also be from the last second, or a commit offset records them.
+- **Open:** Snapshots from the last 10 s before the crash, and a restore of only members, in which the controllers never stop. The entries must also be from the last second, or a commit offset records them.
   Take two runs. In one, the head has synced an entry that no follower has, and the power fails. In the other it has committed, and the other disks return to the moment before. All disks are equal, so a node deletes the entry in both or in neither.
   `keepsLastEntryOfHeadAfterResumptionFromSnapshotsOfTheLastSeconds` is the expected failure.
 - **Rejected, by reading:** Deleting it in neither. After each true resumption, every busy log whose head returns would stay short until `log delete-replica` and a full copy.

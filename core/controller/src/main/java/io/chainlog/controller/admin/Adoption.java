@@ -536,8 +536,29 @@ public final class Adoption {
     List<String> witnessIds = witnesses.stream().map(NodeIdentity::nodeId).toList();
     return countLostDisks(logId) == 0
         && !earlierLostDisks.containsKey(logId)
-        && eligibleIndexes.getOrDefault(logId, List.of()).stream()
-            .allMatch(index -> witnessIds.contains(catalog.nodes().get(index).nodeId()));
+        && witnessIds.containsAll(listEligibleIds(logId));
+  }
+
+  /** A replica of the last epoch stays, because a later catalog may omit a member of that epoch. */
+  private List<ReplicaReport> omitIneligibleWitnesses(
+      Map<NodeIdentity, ReplicaReport> witnesses, ReplicaReport longest) {
+    List<String> eligibleIds = listEligibleIds(longest.logId());
+    return witnesses.entrySet().stream()
+        .filter(
+            witness ->
+                eligibleIds.isEmpty()
+                    || eligibleIds.contains(witness.getKey().nodeId())
+                    || witness.getValue().durablePosition().epoch()
+                        >= longest.durablePosition().epoch())
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /** Returns an empty list if the catalog has none, as below cluster version 5. */
+  private List<String> listEligibleIds(int logId) {
+    return eligibleIndexes.getOrDefault(logId, List.of()).stream()
+        .map(index -> catalog.nodes().get(index).nodeId())
+        .toList();
   }
 
   private void hideUnconfirmedEntries(
@@ -552,7 +573,7 @@ public final class Adoption {
     long fromOffset =
         Math.max(
             UnconfirmedEntries.findFirstOffset(
-                witnesses.values(),
+                omitIneligibleWitnesses(witnesses, longest.getValue()),
                 topic.chainLength(),
                 hasAllMembers(longest.getValue().logId(), witnesses.keySet())),
             findOffsetInTable(longest.getKey(), longest.getValue()));

@@ -46,18 +46,14 @@ final class LogResumption {
     for (ChainView view : guard.getObservations().viewChains(nowMs)) {
       LogRecord trusted = trustRunningMembers(view);
       LogRecord log = trusted == null ? view.log() : trusted;
-      LogEditor editor = log.editLog().disownLaterEpochs(confirmed.baseEpoch());
-      // An epoch that has needed trust has no running process, so it stores no further batch.
-      if (stopTimeMs > 0 && !log.epochs().getLast().equals(view.log().epochs().getLast())) {
-        editor.addTimeLimit(stopTimeMs + TIME_LIMIT_MARGIN_MS);
-      }
-      logs.add(downIds.isEmpty() ? log : editor.buildLog());
+      logs.add(
+          downIds.isEmpty() ? log : recordStatement(view, log, confirmed.baseEpoch(), stopTimeMs));
       effects.add(trusted == null ? formatFurtherWait(view) : formatEffect(view));
     }
     UnverifiedState unverified =
         downIds.isEmpty()
             ? UnverifiedState.NONE
-            : new UnverifiedState(downIds, List.of(), clusterTimeMs);
+            : new UnverifiedState(downIds, List.of(), clusterTimeMs, 0);
     RestoreRecord restore = confirmed.editRecord(next -> next.unverified = unverified);
     return AdminOutcome.createResult(
         preview, guard.planHaltEnd(restore, logs, nowMs, clusterTimeMs), effects);
@@ -73,8 +69,13 @@ final class LogResumption {
       int logId = view.getChain().logId();
       LogRecord log = trustRunningMembers(view);
       if (unverified.containsLog(logId)) {
-        LogEditor editor = (log == null ? view.log() : log).editLog();
-        changes.add(new Change.PutLog(editor.disownLaterEpochs(view.baseEpoch()).buildLog(), null));
+        LogRecord resumed =
+            recordStatement(
+                view,
+                log == null ? view.log() : log,
+                view.baseEpoch(),
+                unverified.lastStopTimeMs());
+        changes.add(new Change.PutLog(resumed, null));
       } else if (log != null && completesCoverage(view, log)) {
         changes.add(new Change.PutLog(log, null));
       } else {
@@ -97,8 +98,23 @@ final class LogResumption {
     changes.addAll(
         StateVerifier.planProgress(
             state,
-            new UnverifiedState(unverified.nodeIds(), remainingLogIds, unverified.stopTimeMs())));
+            new UnverifiedState(
+                unverified.nodeIds(),
+                remainingLogIds,
+                unverified.stopTimeMs(),
+                unverified.lastStopTimeMs())));
     return AdminOutcome.createResult(preview, changes, effects);
+  }
+
+  /** Adds to {@code trusted} what a returning replica can disprove. {@code stopTimeMs} may be 0. */
+  private static LogRecord recordStatement(
+      ChainView view, LogRecord trusted, long baseEpoch, long stopTimeMs) {
+    LogEditor editor = trusted.editLog().disownLaterEpochs(baseEpoch);
+    // An epoch that has needed trust has no running process, so it stores no further batch.
+    if (stopTimeMs > 0 && !trusted.epochs().getLast().equals(view.log().epochs().getLast())) {
+      editor.addTimeLimit(stopTimeMs + TIME_LIMIT_MARGIN_MS);
+    }
+    return editor.buildLog();
   }
 
   /** Returns whether every epoch that may have committed entries has an intact running member. */

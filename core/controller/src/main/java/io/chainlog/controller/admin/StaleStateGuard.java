@@ -301,7 +301,7 @@ public final class StaleStateGuard {
             next -> {
               next.restoreId = isRestored() ? restoreId : restore.restoreId();
               next.minLogId = observations.computeMinLogId(state.getNextLogId(), nowMs);
-              next.unverified = unverified;
+              next.unverified = unverified.withLastStopTime(getStopTimeMs());
               next.topicGeneration = computeTopicGeneration(nowMs, clusterTimeMs);
             });
   }

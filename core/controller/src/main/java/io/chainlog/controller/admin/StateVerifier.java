@@ -52,7 +52,8 @@ final class StateVerifier {
             .filter(logId -> state.hasLog(logId) && !isVerified(state.getLog(logId)))
             .sorted()
             .toList(),
-        previous.logIds().isEmpty() ? state.getRecordedTimeMs() : previous.stopTimeMs());
+        previous.logIds().isEmpty() ? state.getRecordedTimeMs() : previous.stopTimeMs(),
+        previous.lastStopTimeMs());
   }
 
   /**

@@ -6,6 +6,7 @@ import io.chainlog.cluster.ChainConfiguration;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.protocol.Request;
 import io.chainlog.protocol.Response;
+import io.chainlog.simulator.cluster.Operator;
 import io.chainlog.simulator.cluster.SimulatedController;
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.invariant.RequestKey;
@@ -119,6 +120,20 @@ class ControllerRestartScenarioTest extends Scenario {
     assertReturningHeadKeepsItsEntry();
   }
 
+  /** Most nodes keep running, so the halt ends by itself, and only the log waits. */
+  @RepeatedTest(SEED_COUNT)
+  void keepsLastEntryOfHeadAfterResumptionOfOneLogFromSnapshots() {
+    startChain(3);
+    addNodes(4);
+    rollBackAllButHead(/* snapshotAgeMs= */ 15_000);
+    runFor(10_000);
+    assertThat(operator.isResumptionAdvised()).as("the halt awaits the command").isFalse();
+    operator.sendRequest(new AdminRequest.ResumeLog(Operator.TOPIC, 0, false));
+    waitUntil("the chain is whole", operator::areChainsWhole);
+
+    assertReturningHeadKeepsItsEntry();
+  }
+
   /** All disks equal those in {@link #readmitsHeadWithUncommittedEntryAfterResumption}. */
   @RepeatedTest(1)
   @ExpectedFailure(bug = "entries-after-false-resume", message = "the former head's entries")
@@ -128,16 +143,24 @@ class ControllerRestartScenarioTest extends Scenario {
     assertReturningHeadKeepsItsEntry();
   }
 
-  /** Leaves the acknowledged offset 3 only on the head, above its stored commit offset. */
   private void resumeFromSnapshotsWithoutHead(long snapshotAgeMs) {
     startChain(3);
     runFor(2000);
+    rollBackAllButHead(snapshotAgeMs);
+    resumeAllLogs();
+    // No append follows, because it would reuse offset 3: the statement is false.
+    waitForMembers(nodeB, nodeC);
+    runFor(2000);
+  }
+
+  /** Leaves the acknowledged offset 3 only on the head, above its stored commit offset. */
+  private void rollBackAllButHead(long snapshotAgeMs) {
     int commandCount = cluster.getConsensus().getCommandCount();
     MemoryDirectory middleImage = nodeB.getDirectory().copySyncedState();
     MemoryDirectory tailImage = nodeC.getDirectory().copySyncedState();
     runFor(snapshotAgeMs);
     appendEntries(1);
-    cluster.getNodes().forEach(SimulatedNode::losePower);
+    List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::losePower);
     cluster.getNodes().forEach(client::closeConnection);
     nodeB.rollBackDisk(middleImage);
     nodeC.rollBackDisk(tailImage);
@@ -145,10 +168,6 @@ class ControllerRestartScenarioTest extends Scenario {
     operator.expectDivergence();
     cluster.getConsensus().rollBackLog(commandCount);
     startNodesExcept(List.of(nodeA));
-    resumeAllLogs();
-    // No append follows, because it would reuse offset 3: the statement is false.
-    waitForMembers(nodeB, nodeC);
-    runFor(2000);
   }
 
   private void assertReturningHeadKeepsItsEntry() {

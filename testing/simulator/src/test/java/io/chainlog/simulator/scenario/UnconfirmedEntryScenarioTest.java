@@ -451,6 +451,28 @@ class UnconfirmedEntryScenarioTest extends Scenario {
     return offset;
   }
 
+  /** In odd repetitions, the former member has every entry below the stored commit offsets. */
+  @RepeatedTest(SEED_COUNT)
+  void keepsTheLastEntryOfABackupThatHasAFormerMember(RepetitionInfo repetition) {
+    startChain(3);
+    cluster.addNode();
+    runFor(2_000);
+    nodeC.losePower();
+    appendEntries(repetition.getCurrentRepetition() % 2 == 0 ? 1 : 0);
+    waitUntil(
+        "the chain is whole", () -> !getMembers().contains(nodeC) && operator.areChainsWhole());
+    runFor(5_000);
+    long endOffset = appendEntry(createRequestId()) + 1;
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    operator.setAdoptsNodeState(true);
+    operator.expectBackup();
+    cluster.getConsensus().restoreLog(0);
+
+    assertRecovery();
+
+    assertThat(getChain().repairs().acceptedLosses().getFirst().fromOffset()).isEqualTo(endOffset);
+  }
+
   @RepeatedTest(SEED_COUNT)
   void hidesTheEntryThatAStandbyHasInsteadOfTheLostTail() {
     long offset = replaceEntryOfStandby(() -> {});
