@@ -7,5 +7,5 @@
 - **Rejected, by reading:** Letting a learner take no uncommitted entry from the head. A chain that cannot commit needs such learners to become members, and the disks of 1.2.0 already have those entries.
 - **Test:** `UnconfirmedEntryScenarioTest.hidesTheEntryThatAStandbyHasInsteadOfTheLostTail` and `hidesTheEntryThatAStandbyHasInsteadOfTheTailOfABackup`.
 - **Regression:** A model tester (tfixcore-2) showed that the replica of a former member then hid entries that all members had. A replica without the last marker no longer counts if it lacks a committed entry, or the catalog does not name it; `keepsTheLastEntryOfABackupThatHasAFormerMember` tests that.
-  Below cluster version 5 the catalog names no members, so any lost disk may have been one.
+  It still counts if a standby has replaced it, which needs no new catalog, and the log was idle until its last second. Below cluster version 5 the catalog names no members, so any lost disk may have been one.
 - **Cost:** An adoption after a crash can name and hide the last second of entries also if all members have them: if enough other disks are lost, or if a backup has a replica that lags. This widens `last-entries-of-sole-survivor`.

@@ -127,9 +127,12 @@ class ReplacedDiskAdoptionTest {
     ModelNode standby = cluster.getNode(cluster.getLog().otherReplicas().getFirst().node());
     ModelNode otherNode = losesStandby ? standby : cluster.getSpare();
     cluster.core.handleLeadershipLoss();
-    cluster.nodes.forEach(ModelNode::killProcess);
+    // If every node had restarted, one lost disk would suffice for a gap.
+    List<ModelNode> restartedNodes =
+        cluster.nodes.stream().filter(node -> !node.equals(members.getFirst())).toList();
+    restartedNodes.forEach(ModelNode::killProcess);
     List.of(members.getLast(), otherNode).forEach(ModelNode::wipeDisk);
-    cluster.nodes.forEach(ModelNode::startProcess);
+    restartedNodes.forEach(ModelNode::startProcess);
 
     assertThat(previewAdoption().contains("New entries follow a gap")).isEqualTo(losesStandby);
   }

@@ -451,14 +451,22 @@ class UnconfirmedEntryScenarioTest extends Scenario {
     return offset;
   }
 
-  /** In odd repetitions, the former member has every entry below the stored commit offsets. */
+  /** Either a later catalog omits the former member, or that lacks a committed entry. */
   @RepeatedTest(SEED_COUNT)
   void keepsTheLastEntryOfABackupThatHasAFormerMember(RepetitionInfo repetition) {
     startChain(3);
-    cluster.addNode();
+    boolean hasLaterCatalog = repetition.getCurrentRepetition() % 2 == 1;
+    if (!hasLaterCatalog) {
+      cluster.addNode();
+    }
     runFor(2_000);
     nodeC.losePower();
-    appendEntries(repetition.getCurrentRepetition() % 2 == 0 ? 1 : 0);
+    if (hasLaterCatalog) {
+      runFor(2_000);
+      cluster.addNode();
+    } else {
+      appendEntries(1);
+    }
     waitUntil(
         "the chain is whole", () -> !getMembers().contains(nodeC) && operator.areChainsWhole());
     runFor(5_000);
