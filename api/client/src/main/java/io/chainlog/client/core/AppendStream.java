@@ -182,6 +182,7 @@ final class AppendStream extends PendingOperation {
         && acknowledged.requestId() == append.getRequestId()) {
       log.getWatchedLog().recordAcknowledgement(nowNanos);
       routeWatch.recordProgress();
+      reporter.recordAcknowledgement();
       boolean isRetry = lastFailure != null;
       retryCount = 0;
       lastFailure = null;
@@ -338,6 +339,9 @@ final class AppendStream extends PendingOperation {
     }
     String headAddress = log.getHeadAddress();
     if (headAddress != null && (session == null || !session.getAddress().equals(headAddress))) {
+      if (session != null) {
+        reporter.recordHeadChange();
+      }
       if (!window.isEmpty()) {
         window.recordLoss();
       }

@@ -23,6 +23,12 @@ final class LatenessReporter {
 
   private static final long MIN_SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Two members may be unreachable, so only a third head gives an upload more time. */
+  private static final int MIN_UPLOAD_HEAD_CHANGE_COUNT = 2;
+
+  private static final long BASE_UPLOAD_NANOS = TimeUnit.SECONDS.toNanos(8);
+  private static final int MAX_UPLOAD_DOUBLINGS = 6;
+
   private final CoreContext context;
   private final RouteWatch routeWatch;
   private final int logId;
@@ -37,6 +43,9 @@ final class LatenessReporter {
 
   private int unsampledAppendCount;
 
+  /** Since the last acknowledgement. */
+  private int headChangeCount;
+
   LatenessReporter(CoreContext context, RouteWatch routeWatch, int logId) {
     this.logId = logId;
     this.context = context;
@@ -46,6 +55,14 @@ final class LatenessReporter {
 
   void recordProgress() {
     reportedWaitNanos = 0;
+  }
+
+  void recordHeadChange() {
+    headChangeCount++;
+  }
+
+  void recordAcknowledgement() {
+    headChangeCount = 0;
   }
 
   /**
@@ -118,10 +135,10 @@ final class LatenessReporter {
       // A long wait moves the device, which restarts a slow upload. So each attempt gets longer.
       excessNanos >>= 2 * Math.max(0, Math.min(attemptCount - 1, MAX_WAIT_QUADRUPLINGS));
     }
-    // Each change of the head restarts an upload, so a resent one must not cause another.
+    // Each change of the head restarts an upload, so the time for the next attempt grows.
     boolean isUploading =
         !routeWatch.getLog().isGatewayRoute()
-            && attemptCount > 1
+            && waitedNanos < computeUploadTimeoutNanos()
             && head.mayBeUploading(waitedNanos);
     if (!routeWatch.reportHead(head, logId, excessNanos, isUploading)) {
       return lateNanos / 2;
@@ -129,6 +146,13 @@ final class LatenessReporter {
     reportedWaitNanos = waitedNanos;
     lastReportNanos = nowNanos;
     return lateNanos;
+  }
+
+  private long computeUploadTimeoutNanos() {
+    int doublingCount = headChangeCount - MIN_UPLOAD_HEAD_CHANGE_COUNT;
+    return doublingCount < 0
+        ? 0
+        : BASE_UPLOAD_NANOS << Math.min(doublingCount, MAX_UPLOAD_DOUBLINGS);
   }
 
   /** A multiple of the mean queueing, or a slow head would cause a report for every append. */

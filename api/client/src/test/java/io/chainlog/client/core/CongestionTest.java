@@ -18,6 +18,7 @@ import io.chainlog.protocol.EntryFormat;
 import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -66,28 +67,52 @@ class CongestionTest {
 
   /** A follower takes a report without that flag for an unreachable head. */
   @Test
-  void reportsTheWaitOfAResentUploadAsQueued() {
-    network.awaitResult(appendText(client, 0, "p"));
-    network.uplinkNanosPerByte = 8_000;
-    var result = appendText(client, 1, "p".repeat(1_000_000));
-    network.scheduler.advanceMillis(500);
-    cluster.startEpoch(
-        List.of(SimulatedNetwork.MIDDLE, SimulatedNetwork.TAIL), /* keepsUncommitted= */ true);
-    cluster.getMembers().forEach(network::resetConnections);
-    network.scheduler.advanceMillis(100);
-    cluster.received.clear();
-
-    network.awaitResult(result).getOffsetOrThrow();
-    network.scheduler.advanceMillis(60_000);
-
-    assertThat(
-            cluster.received.stream()
-                .map(received -> received.request())
-                .filter(Request.ReportLateAppend.class::isInstance)
-                .map(Request.ReportLateAppend.class::cast)
-                .filter(Request.ReportLateAppend::isConnected))
+  void reportsTheWaitOfATwiceRestartedUploadAsQueued() {
+    assertThat(listReportsOfUpload(/* headChangeCount= */ 2, /* uploadMs= */ 7_000))
         .isNotEmpty()
         .allMatch(Request.ReportLateAppend::isQueued);
+  }
+
+  /** To the client, these uploads equal those on a path that drops large packets. */
+  @Test
+  void reportsTheSecondHeadOfAnUploadAsUnreachable() {
+    assertThat(listReportsOfUpload(/* headChangeCount= */ 1, /* uploadMs= */ 7_000))
+        .anyMatch(report -> !report.isQueued() && report.waitedMs() < 1_000);
+  }
+
+  @Test
+  void reportsALaterHeadOfAnEndlessUploadAsUnreachable() {
+    assertThat(listReportsOfUpload(/* headChangeCount= */ 2, /* uploadMs= */ 15_000))
+        .anyMatch(report -> !report.isQueued());
+  }
+
+  /** Returns the reports about the last head while the client is connected to it. */
+  private List<Request.ReportLateAppend> listReportsOfUpload(int headChangeCount, int uploadMs) {
+    network.awaitResult(appendText(client, 0, "p"));
+    // A narrow uplink of this network would also hold back the reports.
+    cluster.stallChain();
+    var result = appendText(client, 1, "p".repeat(1_000_000));
+    for (int index = 1; index <= headChangeCount; index++) {
+      network.scheduler.advanceMillis(500);
+      var members = new ArrayList<>(cluster.getMembers());
+      Collections.rotate(members, -1);
+      cluster.startEpoch(members, /* keepsUncommitted= */ false);
+      cluster.stallChain();
+    }
+    network.scheduler.advanceMillis(1);
+    cluster.received.clear();
+    network.scheduler.advanceMillis(uploadMs);
+    cluster.startEpoch(cluster.getMembers(), /* keepsUncommitted= */ true);
+
+    network.awaitResult(result).getOffsetOrThrow();
+    return cluster.received.stream()
+        .map(received -> received.request())
+        .filter(Request.ReportLateAppend.class::isInstance)
+        .map(Request.ReportLateAppend.class::cast)
+        .filter(
+            report ->
+                report.isConnected() && report.headAddress().equals(cluster.getMembers().get(0)))
+        .toList();
   }
 
   @Test

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.client.ClientOptions;
 import io.chainlog.client.testing.SimulatedNetwork;
 import io.chainlog.protocol.ErrorCode;
+import io.chainlog.protocol.Request;
+import io.chainlog.testkit.ExpectedFailure;
 import io.netty.pkitesting.CertificateBuilder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,24 @@ class RejectedCertificateTest {
         2_000_000_000L, () -> network.cluster.startEpoch(List.of(MIDDLE, TAIL), true));
 
     assertThat(network.awaitResult(result).getOffsetOrThrow()).isZero();
+  }
+
+  /** Only such a report moves a head that still serves its earlier connections. */
+  @Test
+  @ExpectedFailure(bug = "head-with-rejected-certificate", message = "reports of a rejection")
+  void reportsAHeadWhoseCertificateItRejects() {
+    network.untrustedAddresses.add(HEAD);
+    var result = appendText(network.createClient(ClientOptions.builder(TAIL)), 1, "scanned");
+
+    network.scheduler.advanceMillis(10_000);
+
+    assertThat(result).isNotDone();
+    assertThat(network.cluster.received)
+        .as("reports of a rejection")
+        .anyMatch(
+            received ->
+                received.request() instanceof Request.ReportLateAppend report
+                    && report.isRejected());
   }
 
   @Test
