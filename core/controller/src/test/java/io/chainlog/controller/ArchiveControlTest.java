@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.chainlog.cluster.admin.AdminRequest;
 import io.chainlog.cluster.admin.AdminResponse;
 import io.chainlog.cluster.admin.ArchivedLogStatus;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -164,6 +165,50 @@ class ArchiveControlTest {
   }
 
   @Test
+  void commitsConcurrentReportsOfDistinctLogsTogether() {
+    applyRequest(new AdminRequest.CreateTopic("many", 64, 3, 2, 0, 0));
+    applyRequest(new AdminRequest.SetArchive("many", URL, false, false));
+    cluster.runFor(5000);
+    long tableVersion = cluster.getStatus().tableVersion();
+    var responses = new ArrayList<AdminResponse>();
+
+    for (ArchivedLogStatus log : listArchivedLogs("many")) {
+      cluster.core.handleAdmin(
+          new AdminRequest.ReportArchivedOffset("many", log.log(), log.historyId(), 400, DIGEST, 0),
+          responses::add);
+    }
+    cluster.waitUntil(2000, () -> responses.size() == 64);
+
+    assertThat(responses).hasOnlyElementsOfType(AdminResponse.Result.class);
+    assertThat(listArchivedLogs("many")).allMatch(log -> log.archivedOffset() == 400);
+    assertThat(cluster.getStatus().tableVersion() - tableVersion).isEqualTo(2);
+  }
+
+  @Test
+  void plansEachConcurrentReportOfOneLogFromTheResultOfThePreviousOne() {
+    long historyId = getArchivedLog().historyId();
+    var responses = new ArrayList<AdminResponse>();
+
+    for (long offset : List.of(200L, 500L, 300L)) {
+      cluster.core.handleAdmin(
+          new AdminRequest.ReportArchivedOffset(TOPIC, 0, historyId, offset, DIGEST, 0),
+          responses::add);
+    }
+    cluster.waitUntil(2000, () -> responses.size() == 3);
+
+    assertThat(getArchivedLog().archivedOffset()).isEqualTo(500);
+  }
+
+  @Test
+  void lengthensThePollIntervalWithTheLogCount() {
+    assertThat(cluster.getStatus().computePollIntervalMs(200)).isEqualTo(200);
+
+    applyRequest(new AdminRequest.CreateTopic("many", 1023, 3, 2, 0, 0));
+
+    assertThat(cluster.getStatus().computePollIntervalMs(200)).isEqualTo(256);
+  }
+
+  @Test
   void refusesInvalidUrls() {
     for (String url :
         List.of(
@@ -179,6 +224,13 @@ class ArchiveControlTest {
       cluster.assertRefusal(
           cluster.sendAdmin(new AdminRequest.SetArchive(TOPIC, url, false, false)), "archive URL");
     }
+  }
+
+  private List<ArchivedLogStatus> listArchivedLogs(String topic) {
+    return cluster.getStatus().archives().stream()
+        .filter(archive -> archive.topic().name().equals(topic))
+        .flatMap(archive -> archive.logs().stream())
+        .toList();
   }
 
   private List<String> listDigests() {

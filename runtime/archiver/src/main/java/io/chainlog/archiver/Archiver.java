@@ -45,7 +45,8 @@ public final class Archiver {
 
   private final ClientOptions options;
   private final UploadSchedule schedule;
-  private final long pollIntervalMs;
+  private final long minPollIntervalMs;
+  private long pollIntervalMs;
   private final Map<String, ObjectStore> stores = new ConcurrentHashMap<>();
 
   private final int objectCount =
@@ -63,7 +64,8 @@ public final class Archiver {
   public Archiver(ClientOptions options, Duration interval) {
     this.options = options;
     schedule = new UploadSchedule(interval.toMillis(), new SecureRandom().nextLong());
-    pollIntervalMs = Math.clamp(interval.toMillis() / 4, 1, MAX_POLL_INTERVAL_MS);
+    minPollIntervalMs = Math.clamp(interval.toMillis() / 4, 1, MAX_POLL_INTERVAL_MS);
+    pollIntervalMs = minPollIntervalMs;
   }
 
   /**
@@ -121,6 +123,7 @@ public final class Archiver {
       switch (cluster.awaitResult(
           cluster.sendAdminRequest(new AdminRequest.GetStatus(Long.MAX_VALUE)), "the status")) {
         case AdminResponse.Status(ClusterStatus status) -> {
+          pollIntervalMs = status.computePollIntervalMs(minPollIntervalMs);
           replaceJobs(schedule.listDueJobs(status, cluster::getLatestOffset), status, requestNanos);
           logRecovery("the status");
         }

@@ -132,8 +132,10 @@ final class ClusterWaiter {
     while (true) {
       requiredProcesses.forEach(ClusterWaiter::checkRunning);
       Optional<String> blocker;
+      long intervalMs = POLL_INTERVAL.toMillis();
       try {
         ClusterStatus status = admin.fetchStatus();
+        intervalMs = status.computePollIntervalMs(intervalMs);
         blocker = findBlocker.apply(status);
         if (blocker.isEmpty()) {
           return status;
@@ -151,7 +153,7 @@ final class ClusterWaiter {
             "the cluster is not ready after %d s: %s"
                 .formatted(timeout.toSeconds(), blocker.get()));
       }
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      LockSupport.parkNanos(Duration.ofMillis(intervalMs).toNanos());
     }
   }
 

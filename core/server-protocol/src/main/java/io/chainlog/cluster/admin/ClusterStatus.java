@@ -34,8 +34,16 @@ public record ClusterStatus(
     @SinceVersion(ClusterVersion.RELEASE_1_2) List<Quota> quotas,
     @SinceVersion(ClusterVersion.RELEASE_1_2) List<SenderStatus> heaviestSenders) {
 
+  /** A log's status costs the leader about 35 us, so a poller takes a seventh of a processor. */
+  private static final int POLLED_LOGS_PER_MS = 4;
+
   public ClusterStatus {
     clusterVersion = ClusterVersion.decodeField(clusterVersion);
+  }
+
+  /** Returns the pause before the next poll, which keeps its load independent of the log count. */
+  public long computePollIntervalMs(long minIntervalMs) {
+    return Math.max(minIntervalMs, logs.size() / POLLED_LOGS_PER_MS);
   }
 
   /**

@@ -24,6 +24,7 @@ import io.chainlog.cluster.ArchiveSettings;
 import io.chainlog.cluster.ClusterVersion;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.cluster.admin.AdminRequest;
+import io.chainlog.cluster.admin.ClusterStatus;
 import io.chainlog.cluster.admin.LogStatus;
 import io.chainlog.cluster.admin.RestoredTopic;
 import io.chainlog.launcher.AdminClient;
@@ -127,6 +128,7 @@ final class ArchiveRestoreCommand {
   private final Executor executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
   private final List<String> effects = new ArrayList<>();
+  private long pollIntervalMs = POLL_INTERVAL.toMillis();
 
   void restoreCluster(List<String> urls, ConnectionOptions connection) throws InterruptedException {
     List<ObjectStore> stores = urls.stream().map(ObjectStores::openStore).toList();
@@ -366,7 +368,7 @@ final class ArchiveRestoreCommand {
   }
 
   /** The restore continues if the command is interrupted. */
-  private static void waitUntilActive(ConnectionOptions connection) throws InterruptedException {
+  private void waitUntilActive(ConnectionOptions connection) throws InterruptedException {
     AdminClient admin = connection.connectAdmin();
     long progressNanos = System.nanoTime() + PROGRESS_INTERVAL_NANOS;
     while (true) {
@@ -378,14 +380,16 @@ final class ArchiveRestoreCommand {
         progressNanos += PROGRESS_INTERVAL_NANOS;
         System.err.println("Waiting for " + reason + "; see chainlog cluster status");
       }
-      Thread.sleep(POLL_INTERVAL);
+      Thread.sleep(pollIntervalMs);
     }
   }
 
-  private static @Nullable String findWaitReason(AdminClient admin) {
+  private @Nullable String findWaitReason(AdminClient admin) {
     List<LogStatus> waiting;
     try {
-      waiting = admin.fetchStatus().logs().stream().filter(log -> !log.active()).toList();
+      ClusterStatus status = admin.fetchStatus();
+      pollIntervalMs = status.computePollIntervalMs(POLL_INTERVAL.toMillis());
+      waiting = status.logs().stream().filter(log -> !log.active()).toList();
     } catch (AdminRequestException | ChainlogException e) {
       if (e instanceof ChainlogException failure
           && failure.getErrorCode() == ErrorCode.PERMISSION_DENIED) {
