@@ -32,6 +32,10 @@ public final class ChainTable {
   private final Map<String, TopicDescriptor> topics = new TreeMap<>();
   private final Map<Integer, TopicDescriptor> topicsByLogId = new HashMap<>();
   private final Map<Integer, ChainConfiguration> chains = new HashMap<>();
+
+  /** By node id, the number of chains of which it is a member. No value is 0. */
+  private final Map<String, Integer> membershipCounts = new TreeMap<>();
+
   private final List<IntConsumer> routeListeners = new ArrayList<>();
   private final List<ObjIntConsumer<TopicDescriptor>> deletionListeners = new ArrayList<>();
   private final Map<Integer, TopicDescriptor> deletedTopicsByLogId = new HashMap<>();
@@ -65,7 +69,10 @@ public final class ChainTable {
         readdressedNodeIds.add(node.identity().nodeId());
       }
     }
-    update.chains().forEach(chain -> chains.put(chain.logId(), chain));
+    for (ChainConfiguration chain : update.chains()) {
+      countMembers(chains.put(chain.logId(), chain), -1);
+      countMembers(chain, 1);
+    }
     if (update.catalog() != null) {
       raiseClusterVersion(update.catalog().getClusterVersion());
       quotas = new QuotaTable(update.catalog().quotas());
@@ -88,6 +95,15 @@ public final class ChainTable {
     return true;
   }
 
+  private void countMembers(@Nullable ChainConfiguration chain, int weight) {
+    for (ChainMember member : chain == null ? List.<ChainMember>of() : chain.members()) {
+      membershipCounts.merge(
+          member.identity().nodeId(),
+          weight,
+          (old, added) -> old + added == 0 ? null : old + added);
+    }
+  }
+
   /** A route consists of a chain and its members' addresses, and either can change alone. */
   private void notifyRouteListeners(
       List<ChainConfiguration> updatedChains, Set<String> readdressedNodeIds) {
@@ -107,7 +123,9 @@ public final class ChainTable {
   private void deleteTopic(TopicDescriptor topic) {
     for (int logId : topic.logIds()) {
       deletedTopicsByLogId.put(logId, topic);
-      if (chains.remove(logId) != null) {
+      ChainConfiguration chain = chains.remove(logId);
+      if (chain != null) {
+        countMembers(chain, -1);
         deletionListeners.forEach(listener -> listener.accept(topic, logId));
       }
       TopicDescriptor listed = topicsByLogId.remove(logId);
@@ -218,11 +236,7 @@ public final class ChainTable {
   /** Returns the members of chains, or all nodes if there is none. Others may have stopped. */
   public List<NodeDescriptor> listContactNodes() {
     List<NodeDescriptor> members =
-        chains.values().stream()
-            .flatMap(chain -> chain.members().stream())
-            .map(member -> member.identity().nodeId())
-            .distinct()
-            .sorted()
+        membershipCounts.keySet().stream()
             .flatMap(nodeId -> Stream.ofNullable(nodes.get(nodeId)))
             .toList();
     return members.isEmpty() ? listNodes() : members;

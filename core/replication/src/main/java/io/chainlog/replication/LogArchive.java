@@ -55,7 +55,7 @@ public final class LogArchive {
         ? List.of()
         : OffsetRanges.createRanges(
             bounds.getFirstOffset(),
-            topic.archive().startOffsets().get(topic.logIds().indexOf(log.getLogId())));
+            topic.archive().startOffsets().get(topic.findLogIndex(log.getLogId())));
   }
 
   /** Returns whether the log was restored from its archive, and does not continue it yet. */
@@ -111,7 +111,7 @@ public final class LogArchive {
     return topic != null
         && ArchiveReference.isServed(topic)
         && offset >= 0
-        && offset + 1 == topic.archive().getExpiredOffset(topic.logIds().indexOf(log.getLogId()));
+        && offset + 1 == topic.archive().getExpiredOffset(topic.findLogIndex(log.getLogId()));
   }
 
   public void readExpiredFingerprint(Consumer<ArchiveResult<Long>> callback) {
@@ -202,8 +202,8 @@ public final class LogArchive {
             topic.archive().url(),
             topic.name(),
             topic.topicId(),
-            topic.logIds().indexOf(log.getLogId()),
+            topic.findLogIndex(log.getLogId()),
             chain.repairs().archiveHistoryId(),
-            topic.archive().getExpiredOffset(topic.logIds().indexOf(log.getLogId()))));
+            topic.archive().getExpiredOffset(topic.findLogIndex(log.getLogId()))));
   }
 }

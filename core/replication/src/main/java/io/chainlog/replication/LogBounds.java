@@ -93,7 +93,7 @@ public final class LogBounds {
     TopicDescriptor topic = table.findTopicOfLog(log.getLogId());
     return topic == null || !topic.archive().isEnabled()
         ? Long.MAX_VALUE
-        : topic.archive().getEntryStartOffset(topic.logIds().indexOf(log.getLogId()));
+        : topic.archive().getEntryStartOffset(topic.findLogIndex(log.getLogId()));
   }
 
   /** Returns the offset below which no head may assign one. It is constant within an epoch. */

@@ -10,8 +10,10 @@ import io.chainlog.cluster.RepairOrders;
 import io.chainlog.cluster.TableUpdate;
 import io.chainlog.cluster.TopicDescriptor;
 import io.chainlog.protocol.LogRoute;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ChainTableTest {
@@ -80,8 +82,59 @@ class ChainTableTest {
     assertThat(routes).containsExactly(new LogRoute(7, 2, List.of("head:7000")));
   }
 
+  @Test
+  void listsContactNodesWithoutReadingUnchangedChains() {
+    var readCount = new AtomicInteger();
+    var member = new ChainMember(HEAD, ChainMember.State.SERVING);
+    List<ChainMember> countedMembers =
+        new AbstractList<>() {
+          @Override
+          public ChainMember get(int index) {
+            readCount.incrementAndGet();
+            return List.of(member).get(index);
+          }
+
+          @Override
+          public int size() {
+            return 1;
+          }
+        };
+    var other = new NodeIdentity("other", 2, 1);
+    List<ChainMember> otherMembers = List.of(new ChainMember(other, ChainMember.State.SERVING));
+    applyNode(new NodeDescriptor(other, "other:7000", "other:7001", "", "other", ""));
+    applyHeadAddress("head:7000", createChain(0, countedMembers), createChain(1, List.of(member)));
+    readCount.set(0);
+
+    applyHeadAddress("head:7000", createChain(1, otherMembers));
+    assertThat(table.listContactNodes())
+        .extracting(NodeDescriptor::identity)
+        .containsExactly(HEAD, other);
+    assertThat(readCount).hasValue(0);
+
+    applyHeadAddress("head:7000", createChain(0, otherMembers));
+    assertThat(table.listContactNodes())
+        .extracting(NodeDescriptor::identity)
+        .containsExactly(other);
+  }
+
+  private static ChainConfiguration createChain(int logId, List<ChainMember> members) {
+    return new ChainConfiguration(
+        logId,
+        2,
+        ChainConfiguration.Mode.RUNNING,
+        members,
+        List.of(),
+        List.of(),
+        false,
+        0,
+        RepairOrders.NONE);
+  }
+
   private void applyHeadAddress(String clientAddress, ChainConfiguration... chains) {
-    var node = new NodeDescriptor(HEAD, clientAddress, "head:7001", "", "head", "");
+    applyNode(new NodeDescriptor(HEAD, clientAddress, "head:7001", "", "head", ""), chains);
+  }
+
+  private void applyNode(NodeDescriptor node, ChainConfiguration... chains) {
     table.applyUpdate(
         new TableUpdate(
             0,

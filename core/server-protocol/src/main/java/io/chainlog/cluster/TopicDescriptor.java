@@ -69,6 +69,14 @@ public record TopicDescriptor(
     return randomBits >>> 11 | 1;
   }
 
+  /** Returns the index of {@code logId}, or -1. Consecutive log ids need no search. */
+  public int findLogIndex(int logId) {
+    int index = logIds.isEmpty() ? -1 : logId - logIds.getFirst();
+    return index >= 0 && index < logIds.size() && logIds.get(index) == logId
+        ? index
+        : logIds.indexOf(logId);
+  }
+
   public TopicDescriptor withTopicId(long value) {
     return new TopicDescriptor(
         name,

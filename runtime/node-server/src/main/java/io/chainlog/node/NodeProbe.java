@@ -103,7 +103,7 @@ final class NodeProbe implements ProcessProbe {
     for (ReplicaReport report : core.createReports()) {
       TopicDescriptor topic = core.getTable().findTopicOfLog(report.logId());
       if (topic != null) {
-        String logIndex = Integer.toString(topic.logIds().indexOf(report.logId()));
+        String logIndex = Integer.toString(topic.findLogIndex(report.logId()));
         addReplicaMetrics(metrics, report, "topic", topic.name(), "log", logIndex);
         report
             .heaviestSenders()

@@ -36,7 +36,7 @@ final class InitialPlacement {
     loads = placement.getLoads();
     candidates =
         new ArrayList<>(placement.getNodes().stream().filter(NodeView::isAvailable).toList());
-    int remainingLogCount = topic.logIds().size() - topic.logIds().indexOf(logId);
+    int remainingLogCount = topic.logIds().size() - topic.findLogIndex(logId);
     IntSummaryStatistics counts =
         candidates.stream().mapToInt(this::countReplicas).summaryStatistics();
     minCount = counts.getMin();

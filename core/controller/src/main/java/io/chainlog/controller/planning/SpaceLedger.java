@@ -22,6 +22,9 @@ public final class SpaceLedger {
   /** A copy leaves the node's other logs this share of their size to grow into. */
   private static final int GROWTH_MARGIN_DIVISOR = 16;
 
+  /** The bytes that a node's replicas lack of their retention sizes. */
+  private record Growth(double totalBytes, Map<Integer, Double> bytesByLogId) {}
+
   private final NodeLoads loads;
   private final IntToLongFunction retentionBytesOfLog;
 
@@ -29,6 +32,7 @@ public final class SpaceLedger {
   private final Map<String, Long> pendingBytes = new HashMap<>();
 
   private final Map<String, Long> storedBytes = new HashMap<>();
+  private final Map<String, Growth> growths = new HashMap<>();
 
   SpaceLedger(NodeLoads loads, IntToLongFunction retentionBytesOfLog) {
     this.loads = loads;
@@ -89,15 +93,24 @@ public final class SpaceLedger {
         (double)
             (Math.max(view.getLogBytes(), view.topic().retentionBytes())
                 - replica.getStoredBytes());
-    Poll poll = replica.node().poll();
+    Growth growth = growths.computeIfAbsent(replica.getId(), _ -> computeGrowth(replica.node()));
+    double otherBytes =
+        growth.totalBytes() - growth.bytesByLogId().getOrDefault(view.getChain().logId(), 0.0);
+    return growthBytes + otherBytes - (double) getAvailableBytes(view, replica);
+  }
+
+  private Growth computeGrowth(NodeView node) {
+    var bytesByLogId = new HashMap<Integer, Double>();
+    double totalBytes = 0;
+    Poll poll = node.poll();
     for (ReplicaReport report : poll == null ? List.<ReplicaReport>of() : poll.replicas()) {
-      if (report.logId() != view.getChain().logId()) {
-        growthBytes +=
-            (double)
-                Math.max(0, retentionBytesOfLog.applyAsLong(report.logId()) - report.storedBytes());
+      long byteCount = retentionBytesOfLog.applyAsLong(report.logId()) - report.storedBytes();
+      if (byteCount > 0) {
+        bytesByLogId.put(report.logId(), (double) byteCount);
+        totalBytes += (double) byteCount;
       }
     }
-    return growthBytes - (double) getAvailableBytes(view, replica);
+    return new Growth(totalBytes, bytesByLogId);
   }
 
   /** Returns the node's free bytes that no other log has reserved. */

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -161,6 +162,31 @@ class LogPlannerTest {
     if (!holds) {
       throw new AssertionError("violated: " + rule + " in " + scenario);
     }
+  }
+
+  @Test
+  void sumsTheGrowthOfANodesLogsOnceInARound() {
+    var lookupCount = new AtomicInteger();
+    var space =
+        new SpaceLedger(
+            new NodeLoads(List.of()),
+            _ -> {
+              lookupCount.incrementAndGet();
+              return 1L << 41;
+            });
+    ReplicaView replica = createReplica("A", Condition.HEALTHY, Status.IDLE, List.of());
+    var holders = new TreeMap<String, ReplicaView>();
+    holders.put("B", createReplica("B", Condition.RESTARTED, Status.IDLE, List.of()));
+
+    for (int logId = 0; logId < 100; logId++) {
+      LogRecord log = LogRecord.createLog("t", 0, logId, 1, List.of(createIdentity("B")));
+      var view = new ChainView(log, TOPIC, 1, 0, 0, 5000, false, 0, 5000, 0, holders);
+      assertThat(space.fitsGrowth(view, replica))
+          .as("only the other logs compete with the reported log 0")
+          .isEqualTo(logId == 0);
+    }
+
+    assertThat(lookupCount).hasValue(1);
   }
 
   @Test

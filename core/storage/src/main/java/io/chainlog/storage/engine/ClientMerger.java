@@ -32,7 +32,9 @@ final class ClientMerger {
   private final CheckpointRequests checkpoints;
   private final DiskSpace space;
   private final MergeSelector<ClientRun> selector;
-  private Set<Integer> indexIds;
+
+  /** The value of {@link StoreState#deletedLogCount} at the last selection of merges. */
+  private long deletedLogCount;
 
   /** Runs with a recent read error. Merges omit them, so that the other runs do not accumulate. */
   private final Set<ClientRun> unreadableRuns = new HashSet<>();
@@ -47,7 +49,7 @@ final class ClientMerger {
     this.storeState = storeState;
     this.checkpoints = checkpoints;
     this.space = space;
-    this.indexIds = storeState.getLogIdsByIndexId().keySet();
+    this.deletedLogCount = storeState.deletedLogCount;
     this.selector =
         new MergeSelector<>(
             Math.ceilDiv(dataFileBytes, DATA_BYTES_PER_RUN_BYTE), ClientRun::byteCount);
@@ -59,9 +61,8 @@ final class ClientMerger {
   }
 
   void startMerges() {
-    Set<Integer> previousIndexIds = indexIds;
-    indexIds = storeState.getLogIdsByIndexId().keySet();
-    if (!indexIds.containsAll(previousIndexIds)) {
+    if (deletedLogCount != storeState.deletedLogCount) {
+      deletedLogCount = storeState.deletedLogCount;
       storeState.clients.getRuns().forEach(selector::requestRewrite);
     }
     List<ClientRun> readableRuns =

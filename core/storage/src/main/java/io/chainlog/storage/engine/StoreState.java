@@ -77,6 +77,9 @@ final class StoreState {
   /** The client runs that this process has abandoned. */
   long lostClientRunCount;
 
+  /** Counts the deletions since this object was created. */
+  long deletedLogCount;
+
   StoreState(long storageId) {
     this.storageId = storageId;
     this.registeredStorageId = storageId;
@@ -120,6 +123,7 @@ final class StoreState {
   void deleteLog(int logId) {
     LogState log = logs.remove(logId);
     if (log != null) {
+      deletedLogCount++;
       log.segments.removeRange(0, Long.MAX_VALUE);
     }
   }

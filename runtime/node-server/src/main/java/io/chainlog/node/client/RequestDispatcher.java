@@ -98,7 +98,7 @@ final class RequestDispatcher {
               append.getBuffer(),
               append.getEntry(index).getEntryIndex(),
               append.getPreviousRequestId(),
-              topic.logIds().indexOf(append.getLogId()),
+              topic.findLogIndex(append.getLogId()),
               topic.logIds().size());
       if (violation != null) {
         return "topic=%s takes only checkpoints, and %s; append to another topic"
