@@ -10,6 +10,7 @@ public record MemoryLimits(long maxHeapBytes) {
 
   private static final long MAX_LEARNER_UNSYNCED_BYTES = 32 << 20;
   private static final int MAX_COPY_STREAM_COUNT = 64;
+  private static final int MAX_EXTENSION_COUNT = 128;
 
   /** The size of a batch with a payload of the default maximum size. */
   private static final int LARGE_BATCH_BYTES = 1 << 20;
@@ -39,6 +40,11 @@ public record MemoryLimits(long maxHeapBytes) {
   /** Each stream holds one fetched chunk, which is at least one batch. */
   public int getCopyStreamCount() {
     return Math.clamp(getBytes(Part.COPIES) / LARGE_BATCH_BYTES, 2, MAX_COPY_STREAM_COUNT);
+  }
+
+  /** The logs whose end the node recovers from the archive at a time: one for each 2 MiB. */
+  public int getExtensionCount() {
+    return Math.clamp(maxHeapBytes >> 21, 1, MAX_EXTENSION_COUNT);
   }
 
   /** The batches that all subscriptions have requested from the disk and not sent yet. */

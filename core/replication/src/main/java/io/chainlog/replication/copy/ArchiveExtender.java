@@ -43,11 +43,18 @@ public final class ArchiveExtender {
 
   void handleTick() {
     LogPosition target = findTarget();
+    if (target == null) {
+      if (!isFenced()) {
+        services.extensionLimiter().releasePermit(log.getLogId());
+      }
+      return;
+    }
+    long nowNanos = services.scheduler().getMonotonicNanos();
     List<OffsetRange> archiveRanges = services.archive().listArchiveRanges();
-    if (target == null
-        || archiveRanges.isEmpty()
+    if (archiveRanges.isEmpty()
         || isBusy
-        || services.scheduler().getMonotonicNanos() - nextAttemptNanos < 0) {
+        || nowNanos - nextAttemptNanos < 0
+        || !services.extensionLimiter().tryAcquirePermit(log.getLogId(), nowNanos)) {
       return;
     }
     isBusy = true;
@@ -69,8 +76,16 @@ public final class ArchiveExtender {
               if (result instanceof ArchiveResult.Success<List<LogPosition>> success
                   && target.equals(findTarget())) {
                 extendLog(success.value(), range, target);
+              } else {
+                // The store of another log may be available.
+                services.extensionLimiter().releasePermit(log.getLogId());
               }
             });
+  }
+
+  private boolean isFenced() {
+    ChainConfiguration chain = services.table().findChain(log.getLogId());
+    return chain != null && chain.mode() == ChainConfiguration.Mode.FENCED;
   }
 
   private @Nullable LogPosition findTarget() {

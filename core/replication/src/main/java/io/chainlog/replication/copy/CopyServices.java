@@ -28,6 +28,7 @@ public record CopyServices(
     DataDestroyer destroyer,
     MemoryLimits memoryLimits,
     BulkPacer bulkPacer,
+    ExtensionLimiter extensionLimiter,
     BooleanSupplier yieldsDisk,
     RequestIdExchange requestIds,
     long copyDeadlineNanos) {}

@@ -19,6 +19,7 @@ import io.chainlog.replication.append.AppendBudget;
 import io.chainlog.replication.append.SealPacer;
 import io.chainlog.replication.chain.SharedLeases;
 import io.chainlog.replication.copy.BulkPacer;
+import io.chainlog.replication.copy.ExtensionLimiter;
 import io.chainlog.replication.destruction.DataDestroyer;
 import io.chainlog.replication.health.DiskBacklog;
 import io.chainlog.replication.health.PeerHealthMonitor;
@@ -51,6 +52,7 @@ final class NodeComponents implements PeerMessenger {
   private final SharedLeases sharedLeases;
   private final SealPacer sealPacer;
   private final BulkPacer bulkPacer;
+  private final ExtensionLimiter extensionLimiter;
   private final ArchiveSource archiveSource;
   private final WorkScheduler workScheduler;
   private final DataDestroyer destroyer;
@@ -91,6 +93,7 @@ final class NodeComponents implements PeerMessenger {
     this.sealPacer = new SealPacer(scheduler, environment.getRoundIntervalNanos());
     this.destroyer = new DataDestroyer(identity, store, table::findChain);
     this.bulkPacer = new BulkPacer(scheduler);
+    this.extensionLimiter = new ExtensionLimiter(memoryLimits.getExtensionCount());
     this.archiveSource =
         environment.createArchiveSource(scheduler, memoryLimits.getArchiveReadBytes());
   }
@@ -207,6 +210,10 @@ final class NodeComponents implements PeerMessenger {
 
   ArchiveSource getArchiveSource() {
     return archiveSource;
+  }
+
+  ExtensionLimiter getExtensionLimiter() {
+    return extensionLimiter;
   }
 
   BulkPacer getBulkPacer() {

@@ -124,6 +124,7 @@ final class ReplicaParts {
             node.getDestroyer(),
             node.getMemoryLimits(),
             node.getBulkPacer(),
+            node.getExtensionLimiter(),
             chainServices.yieldsDisk(),
             requestIds,
             node.getCopyDeadlineNanos()));
