@@ -301,13 +301,9 @@ class FailoverTest {
   @Test
   void deletesFormerReplicaOnlyAfterChainIsWhole() {
     cluster.nodes.forEach(node -> node.copyBytesPerSecond = LOG_BYTES / 100);
-    // Only under load does the model report how long a peer has been silent.
-    cluster.nodes.forEach(node -> node.appendsPerSecond = 1);
     cluster.isolateFromNodes(middle);
     // The copy starts after 10 s, and takes 100 s.
-    cluster.runFor(20_000);
-    cluster.nodes.forEach(node -> node.appendsPerSecond = 0);
-    cluster.runFor(83_500);
+    cluster.runFor(103_500);
     assertThat(middle.replicas).containsKey(0);
     cluster.waitUntilWhole(10_000);
     cluster.runFor(65_000);

@@ -33,6 +33,9 @@ import tools.jackson.databind.json.JsonMapper;
  * Opens the data directories of every release. {@code src/test/fixtures/create-fixture} adds one.
  */
 final class ReleasedFormatsIT {
+  private static final Set<String> FIXTURES_BEFORE_VERSION_4 =
+      Set.of("1.0.0.tar.gz", "c7801336.tar.gz", "1.1.0.tar.gz");
+
   @TempDir Path directory;
 
   static List<Path> listFixtures() throws IOException {
@@ -45,19 +48,19 @@ final class ReleasedFormatsIT {
   @MethodSource("listFixtures")
   void opensDirectoriesWhole(Path fixture) throws IOException {
     unpackFixture(fixture);
-    // A file that is being rewritten has a second copy of its entries.
-    assertThat(
-            Set.copyOf(
-                Cli.createCli(directory)
-                    .runCommand("node dump node-0/data --entries --log-id 0")
-                    .getLines()))
-        .hasSize(1002);
+    boolean precedesVersion4 = FIXTURES_BEFORE_VERSION_4.contains(fixture.getFileName().toString());
+    List<String> dumpedEntries =
+        Cli.createCli(directory)
+            .runCommand("node dump node-0/data --entries --log-id 0")
+            .getLines();
+    // A later fixture can have a file that is being rewritten, with a second copy of its entries.
+    assertThat(precedesVersion4 ? dumpedEntries : Set.copyOf(dumpedEntries)).hasSize(1002);
 
     try (var cluster =
         LocalCluster.startCluster(createOptions(directory, 1, 2).setControllerCount(1).build())) {
       Cli cli = Cli.createCli(cluster);
       // From cluster version 4 on, unpacked directories need the statement that they are no backup.
-      if (!cluster.fetchStatus().halt().isEmpty()) {
+      if (!precedesVersion4 && !cluster.fetchStatus().halt().isEmpty()) {
         cli.runCommand("log resume --all --yes").assertSuccess();
       }
       assertStoredOutput(cli, "topic list --json", "topics.json");

@@ -321,7 +321,6 @@ public final class Operator {
         || lost.members().stream()
             .noneMatch(member -> cluster.hasIntactSuffix(member.identity(), log.logId()))) {
       cluster.countState(RareState.ALL_MEMBERS_OF_EPOCH_LOST);
-      cluster.getChecker().getLog(log.logId()).allowLossOfUnconfirmedEntries();
       acceptLostEnd(new LogName(log.topic(), log.log()), 0, Long.MAX_VALUE);
     }
   }
@@ -333,7 +332,6 @@ public final class Operator {
       // A gap that gives up no entry is refused while the disk lacks a destroyed range.
       boolean keepsAllEntries = !cluster.getChecker().getLog(log.logId()).hasDestroyedRanges();
       if (revertsMaintenance && areAllNodesUp() && keepsAllEntries && log.epoch() % 2 == 0) {
-        cluster.getChecker().getLog(log.logId()).allowLossOfUnconfirmedEntries();
         acceptLostEnd(new LogName(log.topic(), log.log()), 0, 0);
       } else {
         sendRequest(new AdminRequest.ResumeLog(log.topic(), log.log(), false));

@@ -130,6 +130,17 @@ class SlowLinkScenarioTest extends LoadScenario {
     assertThroughputRecovers();
   }
 
+  @RepeatedTest(LOAD_SEED_COUNT)
+  @ExpectedFailure(bug = "two-slow-members", message = "commits of 100 appends")
+  void recoversThroughputAfterDownlinksOfTwoMembersBecomeSlow() {
+    startChain(5);
+    warmUp();
+    List.of(nodeB, getMembers().get(3))
+        .forEach(node -> network.setInboundBandwidth(node.getName(), 1_000_000));
+
+    assertThroughputRecovers();
+  }
+
   private void assertThroughputRecovers() {
     runBulkLoad(100_000);
     long commitOffset = log.getCommitOffset();
