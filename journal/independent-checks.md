@@ -98,6 +98,49 @@ The kernel of this machine has neither `netem` nor `ss -K`, so packets are lost 
 | The benchmark's `SlowLinkHandler` | Not weaker. It delays the same bytes, and only stops announcing reads that it still holds back. |
 | All other changes from 9c538249 to 41309e31 | Read as diffs of existing files. They add assertions, remove the exemptions of fixed bugs, or follow renamed and removed code. |
 
+## Second reading for 1.3.0
+
+A model that wrote none of these changes read every changed test, checker and harness since 20674dea, the earlier ones that had no second reader, and those that a review of 1.2.0 had named as weakened.
+
+### Weaker, and restored
+
+| Test or checker | Finding |
+| --- | --- |
+| `allowLossOfUnconfirmedEntries` | The simulated operator waived P1 for a log's unconfirmed entries, for the rest of the run, even where its comment promised that all entries stay. That could hide a regression of the fixed part of `last-entries-of-sole-survivor`. Now only the expected failure calls it. Seeds 0 to 7,999 pass on 2292cefe. A rare later seed may show the open part. |
+| `FailoverTest.deletesFormerReplicaOnlyAfterChainIsWhole` | It had gained a load to pass. It is idle again, and passes. |
+| `ReleasedFormatsIT` | It tolerated repeated entries and a halt in every fixture. Those before 1.2.0 tolerate neither again, and pass. |
+| `SlowLinkScenarioTest`, two slow members | It checked only their removal. Throughput does not recover: [`two-slow-members`](bugs/slow-uplink.md) is now an expected failure. |
+
+### Changed for a documented behaviour
+
+| Tests | Behaviour |
+| --- | --- |
+| `LoadBalanceTest`, `OperationsTest`, `FailoverTest` | A copy starts after 10 s of silence, not 1.5 s. Each wait grew by the difference (membership.md). |
+| `SlowMemberTest`, `StarvedNodeTest` | Slowness counts only with appends, and steal only on a busy node (failure-detection.md). The former inputs have tests of the opposite result, and the limit of 300 ms is back. |
+| `DeadNodeRestartIT`, `ControllerRestartCheck`, `RestoreTest` | A full restart with a dead node needs `log resume --all`, and an adoption `--current-disks`. The simulator still requires the automatic case if the nodes kept running. |
+| `OffsetReuseScenarioTest`, an adoption without one of three disks | After a power loss it now leaves a gap, because lost disks may have held more. The new test keeps every entry, and running nodes still leave no gap. |
+| `CatchUpRateLimiterTest` | A paused reader saves 64 reads, not none. The rate is the same, and the burst is asserted exactly. Only the class's comment documents it. |
+| `CheckpointStoreTest` | A checkpoint with a lost value is listed, and the scan reports that it is incomplete. |
+| `AbandonedAppendTest`, `DetectionScenarioTest`, `ClusterTimeTest`, `CredentialTest`, `DataFileDumpTest`, `RebuildScenarioTest` | An expected failure became passing tests, and a narrower expected failure where a part remains. The resend that the first had demanded breaks P7. |
+| `ArchiveAdoptionScenarioTest`, `ArchiveRootTest` | A fix was reverted. Its scenario is an expected failure of `backup-offsets`, and the unit test of the removed code is gone. |
+| `compactsWhileTheStoreAndTheArchiversFail` | It is right to damage no object: one stops trims until an operator acts (archive.md). Two traced seeds waited only for damaged objects, store failures and the backlog; two seeds that failed at 60 s passed offset 400 after 136 and 163 s. The operator's interval is not the whole cause: with 1 s instead of 10, two seeds still miss 60 s. |
+| `UpgradeIT` | It starts from 1.2.0. A rolling upgrade from cluster version 3 is left to the simulator. |
+| `LoadBalanceTest`, `CopysetTest` in a ring | Two neighbours take the heads (placement.md). `copies-after-loss-in-ring` has no test. |
+| `ReconnectStormTest`, twice the connections | Without an outage, a queue of handshakes equals a frozen head, so the former count contradicts the failover in 300 ms. It holds after an outage. |
+| `BusyLogFailoverTest` | Echoes now tell a backlog from a cut link, so the deleted test's cut is a fault. `removals-on-busy-hosts` has no test. |
+| The site check, `TailingReader`, `SimulatedCompactor`, P2's exception, `LastCopyIsKept`, `ArchiveRestoreIT`, `KafkaProtocolIT`, `FullDiskTest`, the operator's `declare-lost`, the epochs behind a rebuilt head | Each allows what the manual states. `SimulatedCompactor` would still miss a second, false recovery after a real one. |
+
+### As strict, or stricter
+
+- `CostedThreads`: `SaturationScenarioTest` and `LoadPlacementScenarioTest` also pass without its new limit of 20 ms for a chunk. The cheaper catch-up applies only to the new model of stolen time.
+- `recoversTheEndAgainIfTheFirstHeadFailsBeforeAnyMemberHasIt` still drops every `Follow` of the running epoch. `RecoveryTest` and `ShortChainScenarioTest` changed only their setups.
+- `ClientQueueScenarioTest` ignores queued reports, which move no idle head, but adds packet loss and keeps its check of the epochs.
+- `ModelNode`, `DamagedDirectoryTest`, `AppendBudgetTest`, `ArchiveRestoreTest`, the Python tests and the Kafka system tests.
+- Restored by their authors: the operator no longer synchronizes clocks, the restart check needs no third host, and `CompactedRestoreScenarioTest`, `LateReaderScenarioTest`, `QuotaScenarioTest` and `letsASlowUploadFinish` have their cases, seeds and limits.
+- Shown by expected failures: `saturated-reconnect`, `frozen-head-at-reconnect`, `starved-nodes`, `tied-clocks`.
+
+**Not restored, and not run:** the audit has no age limit with an archive and no optimizing compiler, the benchmark `sites-delay-short.json` keeps half its rate, and the adapted reproduction scripts were not read.
+
 ## The first two rounds
 
 These mechanisms had only been checked by their authors' tests. A model that wrote none of the code listed the documented promises,

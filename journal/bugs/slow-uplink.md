@@ -23,3 +23,7 @@ Keeping a learner out while its link is slow was not tried: a healthy learner's 
 
 **Left:** With two slow members at once, throughput was still low after 10 s in 1 of 75 seeds for uplinks, and in 5 for downlinks (4 and 2 of 25 before).
 Behind one slow downlink in a chain of three, at most 70 appends commit in the first 5 s in most seeds, as before, and over 70 in the next. Both belong to [t10-2](large-entry-on-slow-links.md).
+
+**Open as `two-slow-members`:** The second reader found no test or row for the first of them. With two downlinks of 1 MB/s in a chain of five and a load of 2 MB/s, all 30 seeds commit at most 70 of 100 appends from 5 to 10 s.
+In three traced seeds, 32, about 44 and about 110 commit in successive 5 s: a healthy member is removed too, and a slow one rejoins once. Those seeds also fail on 23b59237.
+No fix was tried. `recoversThroughputAfterDownlinksOfTwoMembersBecomeSlow` is the expected failure.
