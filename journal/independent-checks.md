@@ -118,7 +118,7 @@ A model that wrote none of these changes read every changed test, checker and ha
 | `LoadBalanceTest`, `OperationsTest`, `FailoverTest` | A copy starts after 10 s of silence, not 1.5 s. Each wait grew by the difference (membership.md). |
 | `SlowMemberTest`, `StarvedNodeTest` | Slowness counts only with appends, and steal only on a busy node (failure-detection.md). The former inputs have tests of the opposite result, and the limit of 300 ms is back. |
 | `DeadNodeRestartIT`, `ControllerRestartCheck`, `RestoreTest` | A full restart with a dead node needs `log resume --all`, and an adoption `--current-disks`. The simulator still requires the automatic case if the nodes kept running. |
-| `OffsetReuseScenarioTest`, an adoption without one of three disks | After a power loss it now leaves a gap, because lost disks may have held more. The new test keeps every entry, and running nodes still leave no gap. |
+| `OffsetReuseScenarioTest`, `ReplacedDiskAdoptionTest` | After a restart of all nodes, an adoption without one disk now leaves a gap (membership.md). The new test keeps every entry, and running nodes still leave no gap. |
 | `CatchUpRateLimiterTest` | A paused reader saves 64 reads, not none. The rate is the same, and the burst is asserted exactly. Only the class's comment documents it. |
 | `CheckpointStoreTest` | A checkpoint with a lost value is listed, and the scan reports that it is incomplete. |
 | `AbandonedAppendTest`, `DetectionScenarioTest`, `ClusterTimeTest`, `CredentialTest`, `DataFileDumpTest`, `RebuildScenarioTest` | An expected failure became passing tests, and a narrower expected failure where a part remains. The resend that the first had demanded breaks P7. |
