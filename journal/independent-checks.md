@@ -123,6 +123,7 @@ A model that wrote none of these changes read every changed test, checker and ha
 | `CheckpointStoreTest` | A checkpoint with a lost value is listed, and the scan reports that it is incomplete. |
 | `AbandonedAppendTest`, `DetectionScenarioTest`, `ClusterTimeTest`, `CredentialTest`, `DataFileDumpTest`, `RebuildScenarioTest` | An expected failure became passing tests, and a narrower expected failure where a part remains. The resend that the first had demanded breaks P7. |
 | `ArchiveAdoptionScenarioTest`, `ArchiveRootTest` | A fix was reverted. Its scenario is an expected failure of `backup-offsets`, and the unit test of the removed code is gone. |
+| `CongestionTest`, a resent upload | Its assertion now holds from the second change of the head, not the first: [that fix hid an unreachable head](bugs/slow-upload-moves-head.md). `slow-upload-restarts` lists the moves, and its expected failure shows the restarts that cause them. |
 | `compactsWhileTheStoreAndTheArchiversFail` | It is right to damage no object: one stops trims until an operator acts (archive.md). Two traced seeds waited only for damaged objects, store failures and the backlog; two seeds that failed at 60 s passed offset 400 after 136 and 163 s. The operator's interval is not the whole cause: with 1 s instead of 10, two seeds still miss 60 s. |
 | `UpgradeIT` | It starts from 1.2.0. A rolling upgrade from cluster version 3 is left to the simulator. |
 | `LoadBalanceTest`, `CopysetTest` in a ring | Two neighbours take the heads (placement.md). `copies-after-loss-in-ring` has no test. |
