@@ -14,7 +14,7 @@
 | Each learner candidate summed the growth of all replicas of its node. | 29% of the leader's core thread in a restore | `SpaceLedger` sums once in a round. |
 | The archiver, `archive restore` and `cluster start` polled the whole status at a fixed interval. | 30% of that thread in archiving, with the script's polls | They pause for at least 1 ms for each 4 logs. |
 
-- **Result,** from single runs on 8 shared cores with a load average of 50 to 190: archiving went from 2,565 logs in 100 s to 4,096 in 90 s. With all fixes but the limiter and the `ClientMerger`, the restore had 1,119 logs after 140 s. With all, it took 69 s, at a steady 90 logs a second.
+- **Result,** from single runs on 8 shared cores with a load average of 50 to 190: archiving went from 2,565 logs in 100 s to 4,096 in 90 s. With all fixes but the limiter and the `ClientMerger`, the restore had 1,119 logs after 140 s. With all, it took 69 s, at a steady 90 logs a second. The whole script then passed with 137 s for archiving and 81 s for the restore, against 216 s and a timeout at 300 s.
 - **Wrong guesses:** The heaps of 2 GiB were promoted garbage: a full collection left 83 to 176 MB on a node. The searches that time out in a backlog are dropped before they start, so they repeat no read.
 - **Rejected:** A limit on searches of the archive's end: the search after a cold start expires, so a delay could skip it. A longer tick for repairs: range reports expire after 3 s.
 - **Cost:** Above 4,000 logs an archiver polls less often than once a second, and checkpoints need three polls. If 128 logs of a node cannot recover, the next ones wait for 30 s.
