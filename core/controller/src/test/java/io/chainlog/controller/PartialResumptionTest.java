@@ -515,6 +515,26 @@ class PartialResumptionTest {
   }
 
   @Test
+  void resumesFromStandbyWithLaterCommitAlthoughItLearnsOfTheFenceLast() {
+    ModelNode standby = waitForStandby();
+    cutPower(List.of(tail));
+    ModelNode.Replica replica = standby.replicas.get(0);
+    replica.position = new LogPosition(replica.position.epoch(), replica.position.offset() + 3);
+    long endOffset = replica.position.offset();
+    cluster.runFor(2000);
+
+    standby.paused = true;
+    cluster.sendAdmin(new AdminRequest.ResumeAllLogs(false));
+    cluster.waitUntil(5000, () -> !cluster.getChanges().isEmpty());
+    cluster.runFor(1000);
+    standby.paused = false;
+    cluster.runFor(3000);
+
+    assertThat(cluster.getChanges())
+        .anyMatch(change -> change.reason().contains("offset " + endOffset + ", the highest"));
+  }
+
+  @Test
   void noticesRollbackOfControllersAndAllMembersByCatalogOfAnotherNode() {
     var positions = head.replicas.get(0).position;
     var oldCatalog = head.catalog;

@@ -42,12 +42,14 @@ final class LogResumption {
     List<String> downIds = confirmed.unverified().nodeIds();
     long stopTimeMs = guard.getStopTimeMs();
     var logs = new ArrayList<LogRecord>();
+    var commitChanges = new ArrayList<Change>();
     var effects = new ArrayList<>(List.of(WARNING));
     for (ChainView view : guard.getObservations().viewChains(nowMs)) {
       LogRecord trusted = trustRunningMembers(view);
       LogRecord log = trusted == null ? view.log() : trusted;
       logs.add(
           downIds.isEmpty() ? log : recordStatement(view, log, confirmed.baseEpoch(), stopTimeMs));
+      planCommitOffset(view).ifPresent(commitChanges::add);
       effects.add(trusted == null ? formatFurtherWait(view) : formatEffect(view));
     }
     UnverifiedState unverified =
@@ -55,8 +57,9 @@ final class LogResumption {
             ? UnverifiedState.NONE
             : new UnverifiedState(downIds, List.of(), clusterTimeMs, 0);
     RestoreRecord restore = confirmed.editRecord(next -> next.unverified = unverified);
-    return AdminOutcome.createResult(
-        preview, guard.planHaltEnd(restore, logs, nowMs, clusterTimeMs), effects);
+    var changes = new ArrayList<>(guard.planHaltEnd(restore, logs, nowMs, clusterTimeMs));
+    changes.addAll(commitChanges);
+    return AdminOutcome.createResult(preview, changes, effects);
   }
 
   static AdminOutcome resumeLogs(ClusterState state, List<ChainView> views, boolean preview) {
@@ -81,6 +84,7 @@ final class LogResumption {
       } else {
         continue;
       }
+      planCommitOffset(view).ifPresent(changes::add);
       resumedLogIds.add(logId);
       effects.add(log == null ? formatFurtherWait(view) : formatEffect(view));
     }
@@ -104,6 +108,28 @@ final class LogResumption {
                 unverified.stopTimeMs(),
                 unverified.lastStopTimeMs())));
     return AdminOutcome.createResult(preview, changes, effects);
+  }
+
+  /**
+   * Records the highest commit offset of the last active epoch's holders. A standby can be ahead of
+   * members that were restored, and the recovery would not wait for its report.
+   */
+  private static Optional<Change> planCommitOffset(ChainView view) {
+    long activeEpoch = view.log().activeEpoch();
+    // An accepted loss may have given up committed entries of that epoch.
+    if (view.log().dataLosses().stream()
+        .anyMatch(loss -> loss.epoch() >= activeEpoch && !loss.disownsOnlyEpochs())) {
+      return Optional.empty();
+    }
+    return view.replicas().values().stream()
+        .filter(holder -> holder.node().isLive() && !holder.isDiverged())
+        .map(ReplicaView::report)
+        .filter(Objects::nonNull)
+        .filter(report -> report.durablePosition().epoch() == activeEpoch)
+        .map(ReplicaReport::commitOffset)
+        .filter(offset -> offset > view.recordedCommitOffset())
+        .max(Long::compare)
+        .map(offset -> new Change.ResetCommitOffset(view.getChain().logId(), offset));
   }
 
   /** Adds to {@code trusted} what a returning replica can disprove. {@code stopTimeMs} may be 0. */

@@ -51,7 +51,7 @@ public sealed interface Change {
 
   record RecordAdminChange(AdminChange change) implements Change {}
 
-  /** Lowers the recorded commit offset after an operator has accepted data loss. */
+  /** Sets the recorded commit offset after an operator has accepted data loss or resumed a log. */
   record ResetCommitOffset(int logId, long commitOffset) implements Change {}
 
   /**
