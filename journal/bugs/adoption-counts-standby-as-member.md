@@ -6,6 +6,7 @@
 - **Fix:** The replicas alone confirm an entry only if all of them hold it, and no disk that the catalog names as a possible member is missing. Commit offsets and the controllers' table confirm entries as before.
 - **Rejected, by reading:** Letting a learner take no uncommitted entry from the head. A chain that cannot commit needs such learners to become members, and the disks of 1.2.0 already have those entries.
 - **Test:** `UnconfirmedEntryScenarioTest.hidesTheEntryThatAStandbyHasInsteadOfTheLostTail` and `hidesTheEntryThatAStandbyHasInsteadOfTheTailOfABackup`.
-- **Regression:** A model tester (tfixcore-2) showed that the replica of a former member then hid entries that all members had. A replica without the last marker no longer counts if it lacks a committed entry, or the catalog does not name it; `keepsTheLastEntryOfABackupThatHasAFormerMember` tests that.
-  It still counts if a standby has replaced it, which needs no new catalog, and the log was idle until its last second. Below cluster version 5 the catalog names no members, so any lost disk may have been one.
+- **Regression:** A model tester (tfixcore-2) showed that the replica of a former member then hid entries that all members had. A replica without the last marker no longer counts if the catalog does not name it (`keepsTheLastEntryOfABackupWhoseCatalogOmitsAFormerMember`).
+  Ignoring it also if it lacks a committed entry was built and removed: a tail from an older backup looks the same, and the bug returned (`hidesTheEntryOfAStandbyIfTheTailIsFromAnOlderBackup`).
+  So it still counts if a standby has replaced it, which needs no new catalog; that is an expected failure. Not closed, by reading: such an old tail, together with another node's image that is later than the tail's removal. Below cluster version 5 the catalog names no members, so any lost disk may have been one.
 - **Cost:** An adoption after a crash can name and hide the last second of entries also if all members have them: if enough other disks are lost, or if a backup has a replica that lags. This widens `last-entries-of-sole-survivor`.

@@ -3,6 +3,7 @@ package io.chainlog.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.chainlog.archive.format.LogIdMarkers;
 import io.chainlog.archive.format.StoredHistory;
@@ -141,6 +142,20 @@ class ArchiveRootTest extends ArchiveFixture {
 
     assertThat(listKeys(mountPoint)).as("keys below the mount point").isEmpty();
     assertThat(failure).isInstanceOf(ObjectStoreException.class);
+  }
+
+  /** Release 1.2.0 has recorded no writer. */
+  @Test
+  @ExpectedFailure(bug = "former-archive-url", message = "the upload to the cluster's own archive")
+  void continuesItsOwnArchiveWithoutARecordOfItsWriter() {
+    store.deleteObjects(store.listKeys("writers/", "", Integer.MAX_VALUE));
+    log.historyId = 2;
+    log.digest = ArchivedLogStatus.NEW_URL_DIGEST;
+
+    assertThat(
+            catchThrowableOfType(ObjectStoreException.class, () -> log.uploadAll(markStore(store))))
+        .as("the upload to the cluster's own archive")
+        .isNull();
   }
 
   private static ArchiveEnd findEnd(ObjectStore root) {

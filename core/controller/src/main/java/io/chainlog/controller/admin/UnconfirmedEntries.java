@@ -10,7 +10,6 @@ import io.chainlog.controller.state.DataLoss;
 import io.chainlog.controller.state.EpochRecord;
 import io.chainlog.controller.state.LogRecord;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -116,13 +115,8 @@ final class UnconfirmedEntries {
    */
   static long findFirstOffset(
       Collection<ReplicaReport> witnesses, int chainLength, boolean hasAllMembers) {
-    ReplicaReport longest = Collections.max(witnesses, ReplicaReport.LENGTH_ORDER);
     List<LogPosition> positions =
-        witnesses.stream()
-            .map(ReplicaReport::durablePosition)
-            .filter(position -> !isFormerMember(position, longest))
-            .sorted()
-            .toList();
+        witnesses.stream().map(ReplicaReport::durablePosition).sorted().toList();
     long replicatedOffset =
         hasAllMembers
                 && positions.size() >= chainLength
@@ -132,20 +126,6 @@ final class UnconfirmedEntries {
     return witnesses.stream()
         .mapToLong(ReplicaReport::commitOffset)
         .reduce(replicatedOffset, Math::max);
-  }
-
-  /**
-   * Returns whether a replica at {@code position} is no member of the last epoch of {@code
-   * longest}: it lacks that epoch's marker, and something that all members have synced.
-   */
-  private static boolean isFormerMember(LogPosition position, ReplicaReport longest) {
-    LogPosition end = longest.durablePosition();
-    // An entry follows a marker only after that has committed.
-    boolean hasEntryAfterMarker =
-        longest.termStarts().stream()
-            .anyMatch(start -> start.epoch() > position.epoch() && start.offset() < end.offset());
-    return position.epoch() < end.epoch()
-        && (position.offset() < longest.commitOffset() || hasEntryAfterMarker);
   }
 
   static String describeRange(String logName, String nodeId, long fromOffset, long toOffset) {

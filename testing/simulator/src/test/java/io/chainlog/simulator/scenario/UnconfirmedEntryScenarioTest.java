@@ -19,6 +19,7 @@ import io.chainlog.storage.memory.MemoryDirectory;
 import io.chainlog.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -418,7 +419,6 @@ class UnconfirmedEntryScenarioTest extends Scenario {
    * Leaves an entry on the head, the middle and the standby, and loses the chain that replaces it.
    */
   private long replaceEntryOfStandby(Runnable snapshotTask) {
-    startChain(3);
     SimulatedNode standby = cluster.addNode();
     while (getChain().learners().isEmpty()) {
       appendEntries(10);
@@ -451,22 +451,35 @@ class UnconfirmedEntryScenarioTest extends Scenario {
     return offset;
   }
 
-  /** Either a later catalog omits the former member, or that lacks a committed entry. */
   @RepeatedTest(SEED_COUNT)
-  void keepsTheLastEntryOfABackupThatHasAFormerMember(RepetitionInfo repetition) {
+  void keepsTheLastEntryOfABackupWhoseCatalogOmitsAFormerMember() {
     startChain(3);
-    boolean hasLaterCatalog = repetition.getCurrentRepetition() % 2 == 1;
-    if (!hasLaterCatalog) {
-      cluster.addNode();
-    }
     runFor(2_000);
     nodeC.losePower();
-    if (hasLaterCatalog) {
-      runFor(2_000);
-      cluster.addNode();
-    } else {
-      appendEntries(1);
-    }
+    runFor(2_000);
+    cluster.addNode();
+
+    assertAdoptedBackupKeepsLastEntry();
+  }
+
+  /**
+   * The former member equals the tail in {@link
+   * #hidesTheEntryOfAStandbyIfTheTailIsFromAnOlderBackup}.
+   */
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "last-entries-of-sole-survivor", message = "the start of the gap")
+  void keepsTheLastEntryOfABackupWhoseCatalogNamesAFormerMember() {
+    startChain(3);
+    cluster.addNode();
+    runFor(2_000);
+    nodeC.losePower();
+    appendEntries(1);
+    log.allowLossOfUnconfirmedEntries();
+
+    assertAdoptedBackupKeepsLastEntry();
+  }
+
+  private void assertAdoptedBackupKeepsLastEntry() {
     waitUntil(
         "the chain is whole", () -> !getMembers().contains(nodeC) && operator.areChainsWhole());
     runFor(5_000);
@@ -478,11 +491,14 @@ class UnconfirmedEntryScenarioTest extends Scenario {
 
     assertRecovery();
 
-    assertThat(getChain().repairs().acceptedLosses().getFirst().fromOffset()).isEqualTo(endOffset);
+    assertThat(getChain().repairs().acceptedLosses().getFirst().fromOffset())
+        .as("the start of the gap")
+        .isEqualTo(endOffset);
   }
 
   @RepeatedTest(SEED_COUNT)
   void hidesTheEntryThatAStandbyHasInsteadOfTheLostTail() {
+    startChain(3);
     long offset = replaceEntryOfStandby(() -> {});
 
     cluster.getConsensus().restoreLog(0);
@@ -492,11 +508,36 @@ class UnconfirmedEntryScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void hidesTheEntryThatAStandbyHasInsteadOfTheTailOfABackup() {
+    startChain(3);
     var tailImages = new ArrayList<MemoryDirectory>();
     long offset =
         replaceEntryOfStandby(() -> tailImages.add(nodeC.getDirectory().copySyncedState()));
 
     nodeC.rollBackDisk(tailImages.getFirst());
+    operator.expectBackup();
+    cluster.getConsensus().restoreLog(0);
+
+    assertEntryIsHidden(offset);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void hidesTheEntryOfAStandbyIfTheTailIsFromAnOlderBackup() {
+    startChain(3);
+    runFor(2_000);
+    MemoryDirectory tailImage = nodeC.getDirectory().copySyncedState();
+    restartNode(nodeC);
+    assertRecovery();
+    assertThat(getMembers()).containsExactly(nodeA, nodeB, nodeC);
+    var images = new LinkedHashMap<SimulatedNode, MemoryDirectory>();
+    long offset =
+        replaceEntryOfStandby(
+            () ->
+                cluster
+                    .getNodes()
+                    .forEach(node -> images.put(node, node.getDirectory().copySyncedState())));
+
+    images.put(nodeC, tailImage);
+    images.forEach(SimulatedNode::rollBackDisk);
     operator.expectBackup();
     cluster.getConsensus().restoreLog(0);
 
