@@ -3,6 +3,7 @@ package io.chainlog.systemtest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.chainlog.client.AppendResult;
 import io.chainlog.client.ChainlogClient;
@@ -23,6 +24,7 @@ import io.chainlog.systemtest.support.Clusters;
 import io.chainlog.systemtest.support.KafkaLoad;
 import io.chainlog.systemtest.support.SecuredClients;
 import io.chainlog.systemtest.support.VerifiedLoad;
+import io.chainlog.testkit.ExpectedFailure;
 import io.chainlog.transport.HostPort;
 import io.chainlog.transport.security.CertificateRole;
 import io.chainlog.transport.security.ClusterAuthority;
@@ -57,6 +59,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.assertj.core.api.ThrowingConsumer;
@@ -249,6 +252,39 @@ final class GatewayIT {
       try (var client = connectClient(adminToken, "scoped")) {
         assertThat(appendEntry(client, 1).toString()).contains("PERMISSION_DENIED");
       }
+    } finally {
+      restartGateways(securityDirectory, GatewayScope.UNLIMITED);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "append-only-gateway-expiry", message = "failure of a new record")
+  void storesANewKafkaRecordAfterAFailureBehindAnAppendOnlyGateway() throws Exception {
+    Path securityDirectory = cluster.getDirectory().resolve("gateway-security");
+    var scope = new GatewayScope(Set.of(Permissions.Action.APPEND), List.of("def*"));
+    var settings =
+        new HashMap<String, Object>(
+            SecuredClients.createKafkaSettings(authority.getCaCertificateFile(), adminToken));
+    settings.put("bootstrap.servers", cluster.getKafkaBootstrap());
+    settings.put("max.request.size", 4 << 20);
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      producer.send(new ProducerRecord<>("default", 1, null, "first")).get();
+      // The new processes have stored none of the producer's batches.
+      restartGateways(securityDirectory, scope);
+      // A refusal raises the producer's epoch, as an expiry does.
+      var oversized = new ProducerRecord<String, String>("default", 0, null, "x".repeat(2 << 20));
+      assertThatThrownBy(() -> producer.send(oversized).get())
+          .hasCauseInstanceOf(RecordTooLargeException.class);
+
+      Throwable failure =
+          catchThrowable(
+              () -> producer.send(new ProducerRecord<>("default", 1, null, "new")).get());
+
+      assertThat(String.valueOf(failure))
+          .as("failure of a new record")
+          .doesNotContain("may repeat records");
+      assertThat(failure).isNull();
     } finally {
       restartGateways(securityDirectory, GatewayScope.UNLIMITED);
     }

@@ -91,6 +91,24 @@ final class KafkaReadIT {
     }
   }
 
+  /** The broker reads every entry from the indexed offset to the match. */
+  @Test
+  @ExpectedFailure(bug = "long-time-search", message = "start of the scan")
+  void startsTheScanOfABackfillNearItsMatch() {
+    startCluster("production", 0);
+    createTopic("");
+    IntStream.range(0, 400)
+        .mapToObj(
+            index ->
+                client.append(NewEntry.of(LOG, new byte[100_000]).withProducerTimestampMs(index)))
+        .toList()
+        .forEach(result -> result.join().getOffsetOrThrow());
+
+    assertThat(client.findOffsetByProducerTime(LOG, 390).join())
+        .as("start of the scan")
+        .isBetween(200L, 390L);
+  }
+
   /** The consumer's small fetches keep the rest of its first read at the node. */
   @Test
   void servesNoValueThatACompactionHasRemoved() throws Exception {

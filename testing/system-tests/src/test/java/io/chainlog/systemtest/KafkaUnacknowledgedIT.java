@@ -82,6 +82,25 @@ final class KafkaUnacknowledgedIT {
   }
 
   @Test
+  @ExpectedFailure(bug = "acks-0", message = "values after the crash")
+  void storesABatchThatWasSentBeforeACrash() throws IOException {
+    LocalProcess node = startCluster(1);
+    try (var socket = new KafkaSocket(cluster.getKafkaAddress(node))) {
+      sendValue(socket, "first");
+      waitForValues("first");
+      node.pauseProcess();
+      sendValue(socket, "sent");
+      node.killProcess();
+    }
+    node.startProcess();
+    Clusters.resumeSoleMembers(cluster);
+
+    assertThat(Cli.createCli(cluster).runCommand("read --log 0").assertSuccess().getLines())
+        .as("values after the crash")
+        .containsExactly("first", "sent");
+  }
+
+  @Test
   void closesTheConnectionAndLogsABatchThatCannotBeStored() {
     try (var producer = startProducer()) {
       var _ = producer.send(new ProducerRecord<>("default", 1, null, "x".repeat(2 << 20)));
