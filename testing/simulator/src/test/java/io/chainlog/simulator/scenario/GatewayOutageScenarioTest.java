@@ -18,6 +18,7 @@ import io.chainlog.simulator.runtime.Network;
 import io.chainlog.simulator.workload.ClientMachine;
 import io.chainlog.simulator.workload.Fleet;
 import io.chainlog.storage.StorageOptions;
+import io.chainlog.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +70,9 @@ class GatewayOutageScenarioTest extends GatewayScenario {
     cluster.setStorageOptions(
         new StorageOptions(4 << 20, 2_000, 16 << 20, 350_000, 16 << 20, 1 << 20, 512 << 10));
     startCluster();
-    startGateways(gatewayCount);
+    if (gatewayCount > 0) {
+      startGateways(gatewayCount);
+    }
     fleet = new Fleet(cluster, DEVICE_COUNT);
     for (int index = 0; index < DEVICE_COUNT; index++) {
       network.enableRetransmissionBackoff("device" + index);
@@ -176,6 +179,13 @@ class GatewayOutageScenarioTest extends GatewayScenario {
     int index = repetition.getCurrentRepetition() - 1;
     startFleet(SITES, List.of(GATEWAY_COUNT, 2, 1).get(index % 3));
     assertOutage(List.of(3_000, 1_700, 3_500, 7_000).get(index % 4));
+  }
+
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "wait-after-device-outage", message = "the longest append")
+  void resumesSoonAfterAnOutageOfDirectClients() {
+    startFleet(SITES, /* gatewayCount= */ 0);
+    assertOutage(3_500);
   }
 
   /** The moves after one outage are still under way in the next. */

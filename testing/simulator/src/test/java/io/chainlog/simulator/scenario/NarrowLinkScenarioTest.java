@@ -8,6 +8,7 @@ import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.runtime.EventLoop;
 import io.chainlog.simulator.workload.Fleet;
 import io.chainlog.storage.StorageOptions;
+import io.chainlog.testkit.ExpectedFailure;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** A link whose bandwidth is below the load that devices or gateways send through it. */
@@ -40,6 +41,21 @@ class NarrowLinkScenarioTest extends GatewayScenario {
     startFleet(/* deviceCount= */ 30, /* gatewayCount= */ 0);
 
     assertHandover("device", /* bandwidthPercent= */ 90, /* maxWaitMs= */ 900);
+  }
+
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "slightly-narrow-link", message = "longest wait")
+  void boundsTheWaitOfEightDevicesBehindASlightlyNarrowLink() {
+    startFleet(/* deviceCount= */ 8, /* gatewayCount= */ 0);
+    String headName = getMembers().getFirst().getName();
+
+    network.addBottleneck(
+        (from, to, _) -> from.startsWith("device") && to.equals(headName),
+        LOAD_BYTES_PER_SECOND * 95 / 100);
+
+    assertThat(fleet.runLoad(APPENDS_PER_SECOND, 6_000).maxWaitMs())
+        .as("longest wait")
+        .isLessThan(300);
   }
 
   @RepeatedTest(2)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.chainlog.simulator.cluster.SimulatedNode;
 import io.chainlog.simulator.fault.HeavyTailedNoise;
+import io.chainlog.testkit.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -27,6 +28,16 @@ class NoisyClusterScenarioTest extends NoisyClusterScenario {
     assertThat(measureFault(1, SimulatedNode::stallDisk, 1_000)).isLessThan(300);
     runLoad(2_000);
     assertThat(measureFault(0, SimulatedNode::crashProcess, 1_000)).isLessThan(100);
+  }
+
+  @RepeatedTest(1)
+  @ExpectedFailure(bug = "removals-on-busy-hosts", message = "removals of healthy members")
+  void keepsMembersThroughHeavyTailedDelays() {
+    startNoisyCluster(8);
+
+    runLoad(15_000);
+
+    assertThat(falseRemovals).as("removals of healthy members").isEmpty();
   }
 
   @RepeatedTest(2)

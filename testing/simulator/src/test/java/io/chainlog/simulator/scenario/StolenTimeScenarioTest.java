@@ -57,6 +57,23 @@ class StolenTimeScenarioTest extends StolenTimeScenario {
   }
 
   @RepeatedTest(1)
+  @ExpectedFailure(bug = "faults-on-busy-hosts", message = "longest wait")
+  void replacesAPausedHeadWithin300MsWhileAllHostsSteal() {
+    startLoadedCluster(12, 8, 4_000);
+    cluster.getNodes().forEach(node -> hosts.setStealPercent(node, 30));
+    runLoad(4_000);
+    assertThat(runLoad(2_000)).as("wait without a fault").isLessThan(300);
+
+    for (int faultIndex = 0; faultIndex < 4; faultIndex++) {
+      var head = getMembers().getFirst();
+      head.pauseProcess();
+      assertThat(runLoad(3_000)).as("longest wait at faultIndex=%d", faultIndex).isLessThan(300);
+      head.resumeProcess();
+      runLoad(5_000);
+    }
+  }
+
+  @RepeatedTest(1)
   void removesNoMemberInAUniformOverload() {
     startLoadedCluster(12, 8, 4_000);
 
