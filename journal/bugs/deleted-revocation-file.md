@@ -14,4 +14,4 @@
 - **Fix:** A proper prefix of the previous text is invalid if it lacks an id (`RevocationList`). `has-revocations` holds that text for the next process.
 - **Test:** `liftsNoRevocationThroughATruncatedFile` cuts at every byte, and was seen to fail without the rule.
 - **Cost:** An operator who lifts the last ids must add a comment, which the error says. A process keeps the file's text in memory.
-- **Open:** A node cannot miss ids that it has never read, or whose copy it has lost with its data directory. That needs revocations in the controllers' state. `acceptsNoRevokedTokenAfterTheLossOfTheFileAndTheDataDirectory` is the expected failure.
+- **Open:** A node cannot miss ids that it has never read, or whose copy it has lost with its data directory. A cut copy of a reordered or edited file is no prefix, and still lifts ids. That needs revocations in the controllers' state. `acceptsNoRevokedTokenAfterTheLossOfTheFileAndTheDataDirectory` is the expected failure.

@@ -11,8 +11,8 @@ public interface Subscription extends AutoCloseable {
   void resumeDelivery();
 
   /**
-   * Returns whether large responses are arriving from this subscription's server, behind which its
-   * own may wait. Call it only on the client's event loop.
+   * Returns whether large responses are arriving from a server of this log, behind which its own
+   * may wait. Call it only on the client's event loop.
    */
   default boolean isBehindDownloads() {
     return false;

@@ -163,7 +163,13 @@ public final class LogSubscription extends PendingOperation implements Subscript
 
   @Override
   public boolean isBehindDownloads() {
-    return attempt != null && attempt.session.isDownloading(context.getNowNanos());
+    // The query for the start waits in such a queue too, and each move joins another.
+    CachedRoute route = members == null ? null : log;
+    return client
+        .getReadPool()
+        .isDownloading(
+            address -> route == null || route.getAddresses().contains(address),
+            context.getNowNanos());
   }
 
   @Override

@@ -106,6 +106,10 @@ final class MemberSelector {
     if (waitedNanos < (log.isGatewayRoute() ? 1 : RouteWatch.OUTSIDE_FACTOR) * lateNanos) {
       return null;
     }
+    if (!log.isGatewayRoute() && pool.getSession(address).isDownloading(nowNanos)) {
+      // A busy link loses packets. Moves would repeat batches, and fill the head's connection too.
+      return null;
+    }
     long maxAgeNanos = Math.max(lateNanos, waitedNanos / 2);
     if (pool.getSession(address).measureUnresponsiveNanos(maxAgeNanos, nowNanos) < lateNanos / 2) {
       return null;

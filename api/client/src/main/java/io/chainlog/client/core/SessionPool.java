@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One client's sessions, one for each address, shared by all its logs. */
@@ -119,6 +120,11 @@ final class SessionPool {
   /** Returns whether a queue explains the wait. All sessions share the client's own link. */
   boolean isWaitQueued(long waitedNanos, long nowNanos) {
     return sessions.values().stream().anyMatch(each -> each.isWaitQueued(waitedNanos, nowNanos));
+  }
+
+  boolean isDownloading(Predicate<String> addressFilter, long nowNanos) {
+    return sessions.values().stream()
+        .anyMatch(each -> addressFilter.test(each.getAddress()) && each.isDownloading(nowNanos));
   }
 
   boolean isConnectingToHead() {

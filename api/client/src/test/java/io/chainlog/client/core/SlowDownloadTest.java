@@ -15,7 +15,9 @@ import io.chainlog.client.ReadResult;
 import io.chainlog.client.StartPosition;
 import io.chainlog.client.Subscription;
 import io.chainlog.client.SubscriptionListener;
+import io.chainlog.client.testing.FakeCluster;
 import io.chainlog.client.testing.SimulatedNetwork;
+import io.chainlog.protocol.ErrorCode;
 import io.chainlog.protocol.Request;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -138,6 +140,51 @@ class SlowDownloadTest {
     network.silentAddresses.add(TAIL);
     network.scheduler.advanceMillis(1_500);
     assertThat(subscription.isBehindDownloads()).as("cut off").isFalse();
+  }
+
+  @Test
+  void isBehindDownloadsWhileTheQueryForItsStartWaits() {
+    crashOtherMembers(TAIL);
+    network.entriesDownloadNanos = SECONDS.toNanos(5);
+    CompletableFuture<ReadResult> read = client.read(LOG, 0, 1);
+    network.scheduler.advanceMillis(1_000);
+
+    network.cluster.script =
+        request ->
+            request instanceof Request.GetOffsetRange
+                ? FakeCluster.refuseRequest(request, ErrorCode.OVERLOADED)
+                : null;
+    Subscription subscription = startSubscription(StartPosition.atStart());
+    network.scheduler.advanceMillis(1_000);
+
+    assertThat(read).isNotDone();
+    assertThat(network.cluster.countRequests(Request.Subscribe.class)).isZero();
+    assertThat(subscription.isBehindDownloads()).isTrue();
+  }
+
+  /** Lost packets delay a pong by several retransmission timeouts. */
+  @Test
+  void staysAtASilentMemberForASecondAfterItsDownload() {
+    network.awaitResult(appendText(client, 1, "p".repeat(20_000)));
+    // The member of each read is random.
+    for (int index = 0; index < 30; index++) {
+      network.awaitResult(client.read(LOG, 1, 1));
+    }
+    var members =
+        new MemberSelector(network.awaitResult(client.resolveLog(LOG)), client.getReadPool());
+    String member = members.selectMember(network.scheduler.getMonotonicNanos());
+    network.silentAddresses.add(member);
+
+    int silenceMs = 0;
+    while (silenceMs < 2_000
+        && members.findReplacement(
+                member, SECONDS.toNanos(1), network.scheduler.getMonotonicNanos())
+            == null) {
+      network.scheduler.advanceMillis(10);
+      silenceMs += 10;
+    }
+
+    assertThat(silenceMs).isBetween(900, 1_200);
   }
 
   /** Each packet takes longer than a frozen gateway may be silent, and a pong waits behind them. */
