@@ -13,3 +13,4 @@
   `keepsLastEntryOfHeadAfterResumptionFromSnapshotsOfTheLastSeconds` is the expected failure.
 - **Rejected, by reading:** Deleting it in neither. After each true resumption, every busy log whose head returns would stay short until `log delete-replica` and a full copy.
   Deciding in the controllers: a replica that copies later entries from the archive has such timestamps too, and only the node knows that it is about to lose any.
+- **Also open (tlast-1):** A model tester showed that a running standby, which has restarted, does not protect its last second either: 1 of 4 plain runs, and 4 of 4 with pauses of 0.2 s. By reading, `LogResumption.planCommitOffset` uses its commit offset, which the crash has set back. No fix was tried, and it has no test of its own.

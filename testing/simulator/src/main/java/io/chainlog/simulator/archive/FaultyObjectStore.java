@@ -43,7 +43,8 @@ final class FaultyObjectStore implements ObjectStore {
   public boolean createObject(String key, List<byte[]> parts) {
     var sentParts = new ArrayList<>(parts);
     int index = loop.getRandom().nextInt(parts.size());
-    sentParts.set(index, drawDamage(parts.get(index), faults.get().damageProbability()));
+    sentParts.set(
+        index, drawDamage(parts.get(index), faults.get().damageProbability(), /* mask= */ 1));
     return sendRequest(
         () -> {
           boolean isCreated = store.createObject(key, sentParts);
@@ -84,16 +85,17 @@ final class FaultyObjectStore implements ObjectStore {
 
   private byte @Nullable [] sendRead(Supplier<byte @Nullable []> read) {
     return sendRequest(() -> Optional.ofNullable(read.get()))
-        .map(bytes -> drawDamage(bytes, faults.get().damageProbability() / 10))
+        .map(bytes -> drawDamage(bytes, faults.get().damageProbability() / 10, /* mask= */ 2))
         .orElse(null);
   }
 
-  private byte[] drawDamage(byte[] bytes, double probability) {
+  /** A read and a write have different masks, because no reader can notice two flips of one bit. */
+  private byte[] drawDamage(byte[] bytes, double probability, int mask) {
     if (bytes.length == 0 || !loop.drawChance(probability)) {
       return bytes;
     }
     byte[] damaged = bytes.clone();
-    damaged[loop.getRandom().nextInt(damaged.length)] ^= 1;
+    damaged[loop.getRandom().nextInt(damaged.length)] ^= (byte) mask;
     return damaged;
   }
 
